@@ -13,6 +13,7 @@ mod flights;
 mod group;
 mod guarded;
 mod inquiry;
+mod keyed;
 mod local;
 mod lookups;
 mod numbers;
@@ -25,7 +26,6 @@ mod steps;
 mod table;
 mod transaction;
 mod turn;
-mod work;
 
 use pyo3::prelude::*;
 
@@ -40,6 +40,7 @@ mod _native {
         flights::{Read, UpdateArray},
         group::{Group, Kept},
         inquiry::Inquiry,
+        keyed::KeyedTable,
         local::LocalCluster,
         numbers::are_exact,
         preparation::Preparation,
@@ -48,7 +49,6 @@ mod _native {
         table::{Field, Fields, Table},
         transaction::Transaction,
         turn::{set_turn_holder, turn_holder},
-        work::Beginning,
     };
 
     #[pymodule_init]

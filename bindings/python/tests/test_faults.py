@@ -85,12 +85,20 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(
     wait_until(lambda: previews.append(command("salvage")) or previews[-1].returncode == 0)
     only_trailing_are_left = json.loads(previews[-1].stdout)["only_trailing_are_left"]
     order = ["salvage", "--confirm-ended", "--give-up", *(node["address"] for node in gone)]
+    assert only_trailing_are_left or not is_survivor_paused
+    if only_trailing_are_left:
+        refusal = command(*order, "--keep-in", str(tmp_path))
+        assert refusal.returncode != 0 and b"restore --force" in refusal.stdout + refusal.stderr
+        assert list(tmp_path.glob("farline-salvage-*/*.perhaps-old.csv"))
+        client.set_timeout(1)
+        with pytest.raises(farline.TimedOutError):
+            client.read(graph, EVERY_ID)
+        return idle.close()
     wait_until(lambda: command(*order, "--keep-in", str(tmp_path)).returncode == 0)
     lost = json.loads(command("table", "lost", graph.name).stdout)
     assert client.lost_ids(graph).tolist() == lost
     kept = np.setdiff1d(EVERY_ID, lost)
-    assert (len(kept) == 0) == only_trailing_are_left
-    assert only_trailing_are_left or not is_survivor_paused
+    assert len(kept) > 0
     assert np.array_equal(client.read(graph, kept), before[kept])
     for call in [
         lambda: client.read(graph, EVERY_ID),
@@ -207,7 +215,7 @@ def test_an_update_that_meets_a_stop_has_an_error_of_its_own(cluster, client, gr
 
 def test_as_many_checkpoints_are_kept_as_were_asked_for(cluster, client, graph):
     names = [client.checkpoint(keep=3)["name"] for _ in range(4)]
-    assert farline.restore(cluster, force=True)["others"] == names[1:3]
+    assert farline.restore(cluster, checkpoint="newest", force=True)["others"] == names[1:3]
     with pytest.raises(farline.InvalidError, match="at least 1"):
         client.checkpoint(keep=0)
 
@@ -216,10 +224,10 @@ def test_a_checkpoint_is_restored(cluster, client, graph):
     before, checkpoint = client.export(graph), client.checkpoint()
     client.update(farline.Update().set(EVERY_ID, graph.field("label"), 0))
     with pytest.raises(farline.FailedError, match="forced"):
-        farline.restore(cluster)
+        farline.restore(cluster, checkpoint="newest")
     with pytest.raises(farline.FailedError, match="forced"):
-        farline.restore(cluster, confirm_ended=True)
-    assert farline.restore(cluster, force=True)["checkpoint"] == checkpoint["name"]
+        farline.restore(cluster, checkpoint="newest", confirm_ended=True)
+    assert farline.restore(cluster, checkpoint="newest", force=True)["checkpoint"] == checkpoint["name"]
     assert np.array_equal(client.export(client.open_table(graph.name)), before)
 
 

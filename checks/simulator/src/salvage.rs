@@ -46,8 +46,9 @@ impl World {
             // The members may notice only now that the store has forgotten a proposal.
             self.repair_store()?;
             next_look = next_look.max(self.stage.now);
-            let is_settled =
-                self.run_until(next_look - self.stage.now, |world| world.outlook().is_settled)?;
+            let is_settled = self.run_until(next_look - self.stage.now, |world| {
+                !world.config_store.value().awaits_history() && world.outlook().is_settled
+            })?;
             next_look = self.stage.now + INTERVAL;
             let map = Arc::clone(self.config_store.holds.map().expect("it has been founded"));
             if is_settled {
@@ -69,7 +70,7 @@ impl World {
             let active = map.witnesses().iter().copied().chain(map.active());
             let mut monitors = active.chain(map.indexes().filter(has_every_cut));
             let Some(coordinator) = monitors.find(|&member| !self.is_dead(&map, member)) else {
-                // A salvage would give up every record, and every writer's session.
+                // Nobody knows the last cut, so a salvage is refused, and only a restore is left.
                 return self.audit_losses(|_| true).map(|()| false);
             };
             if map.witnesses().iter().all(|&member| self.is_dead(&map, member)) {

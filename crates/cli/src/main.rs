@@ -13,6 +13,8 @@ mod exit;
 mod export;
 mod files;
 mod get;
+mod into;
+mod keyed;
 mod load;
 mod load_target;
 mod loaders;

@@ -20,7 +20,7 @@ use parquet::schema::types::{ColumnDescriptor, Type as Node};
 
 use super::index::Cell;
 use super::roles::{Claim, Origin, Roles, Title};
-use super::{Column, PIECE_BYTES, Placing, Sink, Wanted, narrow, parquet_cells, widen};
+use super::{Column, PIECE_BYTES, Placing, Sink, Wanted, names, narrow, parquet_cells, widen};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
@@ -50,6 +50,10 @@ pub fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
     kinds.find(|&kind| {
         is_plain && column.max_rep_level() == 0 && encoding(kind) == (column.physical_type(), converted)
     })
+}
+
+fn is_whole_decimal(column: &ColumnDescriptor) -> bool {
+    column.converted_type() == ConvertedType::DECIMAL && column.type_scale() == 0
 }
 
 pub fn read(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> Result<()> {
@@ -97,6 +101,8 @@ fn describe(footer: &FileMetaData, wanted: &Wanted) -> Result<(Roles, Option<Ind
     let mut roles = Roles::of(wanted, &titles)?;
     for (position, column) in &roles.fields {
         match found.get(*position) {
+            Some(found) if column.is_name && names::is_text(found) => column.kind,
+            Some(found) if is_whole_decimal(found) => column.expect(Some(Type::I64), "")?,
             Some(found) => {
                 let meaning =
                     found.logical_type_ref().map_or(String::new(), |logical| format!(" ({logical:?})"));
@@ -141,11 +147,25 @@ fn read_groups(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -
         for first in (0..rows).step_by(step) {
             let count = step.min(rows - first);
             piece.resize(count * row_bytes, 0);
-            for (source, (position, Column { name, kind, range })) in field_sources.iter_mut().zip(&fields) {
-                let cells = piece.chunks_mut(row_bytes).map(|record| &mut record[range.clone()]);
+            for (source, (position, Column { name, kind, range, .. })) in
+                field_sources.iter_mut().zip(&fields)
+            {
+                let mut cells = piece.chunks_mut(row_bytes).map(|record| &mut record[range.clone()]);
                 let kinds =
                     (found.get(*position).and_then(|found| kind_of(found)).unwrap_or(Type::I64), *kind);
                 match source {
+                    Some(source) if is_whole_decimal(&found[*position]) => {
+                        parquet_cells::read(source, &found[*position], count, &mut |at, cell| match (
+                            cell,
+                            cells.next(),
+                        ) {
+                            (Cell::Integer(value), Some(cell)) => {
+                                narrow(value, *kind, cell).with_context(|| format!("row {}", first + at))
+                            }
+                            _ => bail!("row {} has a null, or too many digits", first + at),
+                        })
+                    }
+                    Some(ColumnReader::ByteArrayColumnReader(source)) => names::fill(source, first, cells),
                     Some(ColumnReader::Int32ColumnReader(source)) => fill(source, kinds, first, cells),
                     Some(ColumnReader::Int64ColumnReader(source)) => fill(source, kinds, first, cells),
                     Some(ColumnReader::FloatColumnReader(source)) => fill(source, kinds, first, cells),

@@ -23,8 +23,14 @@ fn listed(lab: &Lab) -> Vec<String> {
     catalogue.checkpoints.into_iter().rev().map(|it| it.name).collect()
 }
 
+/// As the sequencer's process does.
+fn take_scheduled(lab: &Lab) -> Result<(), String> {
+    let map = lab.map();
+    farline_admin::take_scheduled_checkpoint(&lab.name(), map.members[map.sequencer().index()].id)
+}
+
 fn scheduled(lab: &Lab) -> String {
-    farline_admin::take_scheduled_checkpoint(&lab.name()).unwrap();
+    take_scheduled(lab).unwrap();
     listed(lab).pop().unwrap()
 }
 
@@ -53,7 +59,7 @@ fn each_kind_replaces_only_its_own_and_the_last_with_a_dropped_table_stays() {
 fn a_full_disk_fails_a_scheduled_one_and_costs_none_that_was_asked_for() {
     with_room_for(2.5, true, |lab| {
         let kept = [take(lab, ""), scheduled(lab)];
-        let failure = farline_admin::take_scheduled_checkpoint(&lab.name()).unwrap_err();
+        let failure = take_scheduled(lab).unwrap_err();
         assert!(failure.contains("its disk has no room"), "{failure}");
         assert!(checkpoint_status(lab)["failure"].as_str().unwrap().contains("its disk has no room"));
         assert_eq!(listed(lab), kept);
@@ -104,7 +110,12 @@ fn a_long_restore_holds_the_schedule_back_to_its_end() {
     succeed(&mut lab.farline("up --nodes 3 --checkpoint-every 1s"));
     succeed(&mut lab.farline("table create labels --records 1 label:u64"));
     wait_until("a checkpoint is taken", || !listed(&lab).is_empty());
-    let wanted = RestoreTable { table: "labels".into(), force: true, ..RestoreTable::default() };
+    let wanted = RestoreTable {
+        checkpoint: Some("newest".into()),
+        table: "labels".into(),
+        force: true,
+        ..RestoreTable::default()
+    };
     // The hold of a command that has gone lapses after a minute, and three further checkpoints would replace the source.
     let mut delay = Some(STANDSTILL_MAX + Duration::from_secs(8));
     let restored = farline_admin::restore_table(&lab.name(), &wanted, |progress| {
@@ -137,7 +148,7 @@ fn those_of_a_cluster_that_began_empty_do_not_displace_the_one_that_is_yet_to_be
     lab.client().create_table("other", &Schema::new().plain("label", Type::U64), 1).unwrap();
     let [_, second, third] = [(); 3].map(|()| scheduled(&lab));
     assert_eq!(listed(&lab), [&*old, &second, &third]);
-    fail(&mut lab.farline("restore --force"), &format!("without restoring {old}"));
+    fail(&mut lab.farline("restore --checkpoint newest --force"), &format!("without restoring {old}"));
     succeed(&mut lab.farline(&format!("restore --force --checkpoint {old}")));
     assert!(lab.contents() == before);
 }
@@ -247,7 +258,9 @@ fn a_fast_clock_dates_no_checkpoint_in_the_future() {
     succeed(lab.farline("checkpoint").env("LD_PRELOAD", libfaketime()).envs(fast));
     take(&lab, "");
     let listed = json(&mut lab.farline("checkpoint list"))["checkpoints"][0].take();
-    for report in [checkpoint_status(&lab), listed, json(&mut lab.farline("restore --force"))] {
+    for report in
+        [checkpoint_status(&lab), listed, json(&mut lab.farline("restore --checkpoint newest --force"))]
+    {
         let taken = UNIX_EPOCH + Duration::from_millis(report["unix_milliseconds"].as_u64().unwrap());
         assert!(taken.elapsed().is_ok_and(|age| age.as_secs() < 3600), "{report}");
     }

@@ -12,10 +12,10 @@ use super::level::{Fetch, Level};
 use super::numbering::Tally;
 use super::share::Share;
 use crate::crew::Crew;
+use crate::earlier::Toll;
 
-/// A sweep that adds less than this to the modularity is the level's last, and a level
-/// that does is the top one.
-pub const GAIN_MIN: f64 = 3e-4;
+/// A sweep of the whole graph that adds less than this to the modularity is not worth another.
+const GAIN_MIN: f64 = 3e-4;
 /// In a large graph, so is a sweep that adds less than this for each time that it has followed the graph's links.
 const SWEEP_YIELD_MIN: f64 = 3e-3;
 /// A smaller graph takes seconds at most, and has few near ties.
@@ -42,11 +42,23 @@ pub struct Pace {
     /// Whether the result must follow from the seed alone.
     pub is_repeatable: bool,
     pub graph_edges: u64,
+    pub level_edges: u64,
+    pub toll: Toll,
 }
 
 impl Pace {
     pub fn is_large_graph(self) -> bool {
         self.graph_edges >= LARGE_GRAPH_EDGES
+    }
+
+    /// What work on this level costs, as a share of the same work on the graph.
+    pub fn level_cost(self) -> f64 {
+        self.level_edges as f64 / self.graph_edges as f64
+    }
+
+    /// A gain that is not worth another sweep of this level.
+    pub fn trifle(self) -> f64 {
+        GAIN_MIN * self.level_cost()
     }
 
     fn turns(self, share: &Share) -> usize {
@@ -72,6 +84,8 @@ pub enum Start {
     Alone,
     /// The same, on level 0 of a large graph.
     LargeGraph,
+    /// They are those of an earlier result.
+    Earlier,
     /// They are those of the level above.
     Inherited,
 }
@@ -117,6 +131,7 @@ pub struct Mover {
     /// By partition, and empty for those of others.
     memos: Vec<Vec<Memo>>,
     start: Start,
+    toll: Toll,
     calls: Calls,
     tally: Tally,
     random: Rng,
@@ -132,7 +147,7 @@ impl Mover {
         let mut random = Rng::with_seed(pace.seed.wrapping_add(share.owners.place as u64));
         let (shape, (tally, own, all)) = (share.owners.shape, Default::default());
         let (memos, salt) = (vec![Vec::new(); shape.partitions()], random.u64(..) | 1);
-        Self { memos, start, calls: Calls::new(shape), tally, random, salt, own, all }
+        Self { memos, start, toll: pace.toll, calls: Calls::new(shape), tally, random, salt, own, all }
     }
 
     /// After a change of the group, has every worker go on from where the furthest had come.
@@ -167,7 +182,8 @@ impl Mover {
         let steps = if owners.count == 1 { 1 } else { STEPS_PER_SWEEP };
         let at_once_max = if pace.is_in_turn(share) { block::IN_TURN_MAX } else { usize::MAX };
         let at_once = share.row_count().div_ceil(steps).min(at_once_max);
-        let fetch = if is_inherited || self.all.count > 0 { Fetch::LABELS } else { Fetch::LABELS_AND_TOTALS };
+        let are_alone = matches!(self.start, Start::Alone | Start::LargeGraph) && self.all.count == 0;
+        let fetch = if are_alone { Fetch::LABELS_AND_TOTALS } else { Fetch::LABELS };
         for turn in 0..pace.turns(share) {
             if turn > 0 {
                 crew.barrier()?;
@@ -182,7 +198,7 @@ impl Mover {
         drop(awake);
         let Sweeps { gain, links, .. } = self.end_sweep(crew, share)?;
         let cost = if pace.is_large_graph() { links as f64 / (2 * pace.graph_edges) as f64 } else { 0.0 };
-        Ok(gain < (GAIN_MIN * visited_share).max(SWEEP_YIELD_MIN * cost) || self.all.count >= SWEEPS_MAX)
+        Ok(gain < (pace.trifle() * visited_share).max(SWEEP_YIELD_MIN * cost) || self.all.count >= SWEEPS_MAX)
     }
 
     fn is_first_of_large_graph(&self) -> bool {
@@ -227,7 +243,9 @@ impl Mover {
             else {
                 return VisitState::Waiting;
             };
-            (to, gain, inside) = (choice.community, choice.gain, choice.weight);
+            if choice.gain >= share.scale.reward(self.toll.due(degree, inside)) {
+                (to, gain, inside) = (choice.community, choice.gain, choice.weight);
+            }
         }
         self.own.visits += 1;
         self.own.links += visit.links.len() as u64;

@@ -7,20 +7,22 @@ use anyhow::Result;
 use super::dealing::Packing;
 use super::ladder::Ladder;
 use super::level::{Audited, Fetch, Level, Role};
-use super::moving::{GAIN_MIN, Mover, Pace, Start};
+use super::moving::{Mover, Pace, Start};
 use super::owners::{Owners, Shape};
 use super::share::Scale;
 use super::splitting::Split;
 use super::state::{Outline, Stage, State};
 use super::{connecting, contracting, grouping, refining, splitting};
-use crate::Method;
 use crate::balancing::Loans;
 use crate::crew::Crew;
+use crate::earlier::Toll;
+use crate::{Method, earlier};
 
 /// Two sums for one modularity differ by less than this.
 const ROUNDING: f64 = 1e-10;
 /// Edges between unrelated communities stay on every level, and each level costs by its edges. So in a large graph, one that
 /// has gained less than this share of the modularity, times its share of the graph's edges, is Louvain's last.
+/// In a smaller graph, the last is one on which nothing has merged.
 const LEVEL_YIELD_MIN: f64 = 0.03;
 /// The move of a lighter vertex changes another's score by less than this share of its degree.
 const HEAVY_PULL_MIN: f64 = 1e-4;
@@ -103,6 +105,11 @@ impl Step<'_, '_> {
         Level::open(self.crew, Role::Communities, self.depth(), self.shape())
     }
 
+    /// Whether the present level's first labels are those of an earlier result.
+    fn is_earlier_level(&self) -> bool {
+        self.depth() == 0 && self.state.earlier.is_some()
+    }
+
     fn pace(&self) -> Pace {
         let seed = fastrand::Rng::with_seed(self.seed ^ self.number << 32).u64(..);
         Pace {
@@ -110,6 +117,11 @@ impl Step<'_, '_> {
             caution: self.state.caution,
             is_repeatable: self.is_repeatable,
             graph_edges: self.state.graph.edges,
+            toll: self
+                .state
+                .earlier
+                .map_or(Toll::default(), |it| Toll::of(it, self.state.graph, self.depth())),
+            level_edges: self.state.levels[self.depth()].edges,
         }
     }
 
@@ -123,10 +135,16 @@ impl Step<'_, '_> {
         if depth > 0 && self.method == Method::Leiden {
             let labels = self.communities_below()?;
             level.relabel(self.crew, self.memory.ladder.top(), &labels)?;
+        } else if self.is_earlier_level() {
+            let labels = earlier::first_labels(self.crew, &share.owners)?;
+            level.relabel(self.crew, share, &labels)?;
         } else {
             level.separate(self.crew, share)?;
         }
-        if depth == 0 {
+        if self.is_earlier_level() {
+            self.crew.barrier()?;
+            self.state.levels[0].modularity = self.measure(&level)?;
+        } else if depth == 0 {
             self.state.levels[0].modularity = self.crew.sum(self.memory.ladder.top().modularity_alone())?;
         } else {
             self.crew.barrier()?;
@@ -165,6 +183,7 @@ impl Step<'_, '_> {
         }
         let start = match (is_inherited, depth) {
             (true, _) => Start::Inherited,
+            (false, _) if self.is_earlier_level() => Start::Earlier,
             (false, 0) if pace.is_large_graph() => Start::LargeGraph,
             (false, _) => Start::Alone,
         };
@@ -202,7 +221,9 @@ impl Step<'_, '_> {
         (self.tell)(self.crew, self.state, News::Milestone(text))?;
         if !is_inherited {
             // What lost workers had gained is not known.
-            return Ok(Stage::Contract { gain: all.gain + if self.is_resumed { GAIN_MIN } else { 0.0 } });
+            return Ok(Stage::Contract {
+                gain: all.gain + if self.is_resumed { pace.trifle() } else { 0.0 },
+            });
         }
         // On level 0 the next stage does that.
         if depth > 0 {
@@ -217,27 +238,30 @@ impl Step<'_, '_> {
         // Workers that move at once each reckon on the others standing still. Two vertices may only swap labels, and
         // many may join a community that had room for one.
         let may_have_collided = gain > 0.0 && pace.may_collide(self.memory.ladder.top());
-        let is_worthwhile = gain >= GAIN_MIN;
-        let cost = outline.edges as f64 / self.state.graph.edges as f64;
+        let is_worthwhile = gain >= pace.trifle();
         let due = if self.depth() == 0 || !pace.is_large_graph() {
             0.0
         } else {
-            LEVEL_YIELD_MIN * cost * self.state.summary.modularity
+            LEVEL_YIELD_MIN * pace.level_cost() * self.state.summary.modularity
         };
-        if self.method == Method::Louvain && gain < due.max(GAIN_MIN) {
+        if self.method == Method::Louvain && gain < due {
             let modularity = self.measure(&level)?;
             if may_have_collided && modularity < outline.modularity - ROUNDING {
                 return Ok(self.undo(is_worthwhile));
             }
             self.state.summary.modularity = modularity;
             // Lost workers may have gained more.
-            if modularity - outline.modularity < due.max(GAIN_MIN) {
+            if modularity - outline.modularity < due {
                 return Ok(self.turn_back());
             }
         }
         let mut audited = level.audit(self.crew, self.memory.ladder.top(), Fetch::ALL)?;
         let communities = Census::take(self.crew, &audited)?;
         if communities.count == outline.shape.vertices {
+            // Such a level has nothing to hand down to the one below, which has just settled.
+            if gain == 0.0 && self.method == Method::Louvain && self.depth() > 1 {
+                self.state.levels.pop();
+            }
             return Ok(if may_have_collided && is_worthwhile { self.undo(true) } else { self.turn_back() });
         }
 
@@ -253,7 +277,7 @@ impl Step<'_, '_> {
         let [inside, edges] = self.crew.reduce(own, |one, other| [one[0] + other[0], one[1] + other[1]])?;
         let modularity = share.scale.reward(inside as f64) - communities.penalty;
         // Leiden's levels begin nearly settled, and to take turns on each that loses a trifle would be slow.
-        let slack = if is_worthwhile { ROUNDING } else { GAIN_MIN };
+        let slack = if is_worthwhile { ROUNDING } else { pace.trifle() };
         if may_have_collided && modularity < outline.modularity - slack {
             return Ok(self.undo(true));
         }
@@ -332,7 +356,11 @@ impl Step<'_, '_> {
         self.memory.mover = None;
         self.connect()?;
         // Moves on the way down can collide too, and nothing else checks those.
-        if self.state.summary.modularity < self.state.levels[0].modularity - ROUNDING {
+        let alone = match self.state.earlier {
+            Some(_) => self.crew.sum(self.memory.ladder.top().modularity_alone())?,
+            None => self.state.levels[0].modularity,
+        };
+        if self.state.summary.modularity < alone - ROUNDING {
             let (level, share) = (self.level()?, self.memory.ladder.top());
             let entries = level.read(self.crew, Fetch::LABELS, share.owners.vertices())?;
             let away = share.owners.vertices().zip(entries).filter(|(vertex, it)| it.label != *vertex);

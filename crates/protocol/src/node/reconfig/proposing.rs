@@ -35,8 +35,10 @@ impl Reconfiguration {
         let have_made_room = replica.metadata().is_some_and(|it| self.room.has_been_made(&view, it));
         let growth_waits = shared.growth_waits_in == Some(map.epoch);
         let shard_bytes = replica.metadata().map_or(u64::MAX, |it| it.shard_bytes());
+        let is_repaired = self.store.known.awaits_history() && self.store.known.map() == replica.map();
         let reason = choice.as_ref().ok().and_then(|chosen| {
             view.reason(chosen, Tables { shard_bytes, have_made_room, growth_waits }, &self.casting)
+                .or(is_repaired.then_some("a repair has begun a history"))
         });
         if self.proposal.is_none() {
             // Anything else that is lacking has only not been reported yet.
@@ -53,7 +55,7 @@ impl Reconfiguration {
         }
         let cannot_wait = (reason.is_some() || shared.vouchers.are_awaited())
             && self.continuity.is_broken()
-            && view.misses_those_who_may_have_gone_on(self.continuity.successors)
+            && view.misses_those_who_may_have_gone_on()
             && self.store.known.map() == replica.map()
             && !is_behind;
         self.wanting_since = reason.map(|_| self.wanting_since.unwrap_or(now));
@@ -199,12 +201,7 @@ impl Reconfiguration {
             }
             // The swap succeeds only if no other proposal has been made since.
             Stage::Drawn(opened) if self.store.can_swap(shared.now) => {
-                // A salvage may make up a table, and a sequencer takes any table for proof that this has been recorded.
-                let is_unused = self.store.known.is_unused && !proposal.is_salvage();
-                self.store.swap(
-                    shared,
-                    Configuration { opened: Some(opened), is_unused, ..self.store.known.clone() },
-                );
+                self.store.swap(shared, Configuration { opened: Some(opened), ..self.store.known.clone() });
             }
             Stage::Drawn(_) => {}
         }
@@ -249,8 +246,7 @@ impl Reconfiguration {
             detector.rest(shared.clock.now);
         }
         let view = View::new(shared.clock.now, detector, replica.floor);
-        if can_coordinate(view.map(), shared.me.id, replica)
-            && self.custody.can_end_doubt(shared.now, &view, self.continuity.successors)
+        if can_coordinate(view.map(), shared.me.id, replica) && self.custody.can_end_doubt(shared.now, &view)
         {
             let (machines, trusted) =
                 (view.map().machines_of(view.map().active()), known.trusted(shared.random.u32(..)));
