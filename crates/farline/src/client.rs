@@ -38,8 +38,6 @@ pub struct Client {
     over: VecDeque<Done>,
     /// Kept for its capacity.
     pub(crate) spare_sets: Sets,
-    /// How long its last transaction waited for a turn.
-    pub(crate) last_wait_for_turn: Duration,
 }
 
 /// What a client has seen so far.
@@ -113,7 +111,6 @@ impl Client {
             untaken: 0,
             over: VecDeque::new(),
             spare_sets: Sets::default(),
-            last_wait_for_turn: Duration::ZERO,
         })
     }
 

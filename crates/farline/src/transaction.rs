@@ -50,13 +50,13 @@ struct Changed {
 impl Client {
     /// Runs `body`, and commits its changes on condition that every field it read is still the same.
     /// Otherwise it runs `body` again, until the deadline. An error from `body` changes nothing.
-    /// If it keeps losing, it queues for a turn of up to 0.8 s, in which no other client changes the records of its last run.
+    /// After two losses it queues for a turn of up to 0.8 s, in which no other client changes the records of its last run.
     /// All its reads and tries share one timeout, though a commit that has begun is given up to a second more.
     ///
     /// `body` may take as long as that allows. But if the process is stopped at any time from this call on, the
     /// transaction may commit nothing, and end with [`Error::Paused`].
     pub fn transact<T>(&mut self, body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
-        let (deadline, mut contest, process) = (self.call_deadline(), Contest::begin(self), Process::this());
+        let (deadline, mut contest, process) = (self.call_deadline(), Contest::default(), Process::this());
         let result = self.run_until_committed(body, deadline, &mut contest);
         if process.refuse_child().is_ok() {
             contest.leave(self);

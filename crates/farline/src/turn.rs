@@ -8,10 +8,8 @@ use farline_protocol::wire::forwarding::Errand;
 use std::collections::HashMap;
 use std::time::Duration;
 
-/// A turn takes twice as long as a try that wins, so a transaction goes on trying until it has lost so often and for so
-/// long. That is in vain beside a queue of that length, so its client's next transaction joins such a queue at its first loss.
+/// One loss may be bad luck, and a turn costs more than a try.
 const LOSSES_BEFORE_TURN: u32 = 2;
-const LOSING_BEFORE_TURN: Duration = Duration::from_millis(20);
 /// One that loses even in its turn leaves the records to the others for so many times as long.
 const OTHERS_SHARE: u32 = 3;
 /// A turn that cannot be given back in this time ends by itself soon after.
@@ -20,33 +18,23 @@ const LEAVING_PATIENCE: Duration = Duration::from_millis(250);
 /// How one transaction has fared so far.
 #[derive(Debug, Default)]
 pub(crate) struct Contest {
-    losses: u32,
-    losses_before_turn: u32,
+    pub losses: u32,
     /// The records at which it has yet to ask for a turn.
     wanted: Option<Update>,
     /// Since when it has had a turn, or has been asking for one.
     turn: Option<Time>,
-    /// It asks for none before this.
     next_turn: Time,
     /// Whether it has outlasted one.
     is_too_slow: bool,
 }
 
 impl Contest {
-    pub fn begin(client: &mut Client) -> Contest {
-        if std::mem::take(&mut client.last_wait_for_turn) >= LOSING_BEFORE_TURN {
-            return Contest::default();
-        }
-        let next_turn = client.connection.now() + LOSING_BEFORE_TURN;
-        Contest { losses_before_turn: LOSSES_BEFORE_TURN, next_turn, ..Contest::default() }
-    }
-
     /// Waits for the transaction's turn, if it is time for one.
     pub fn await_turn(&mut self, client: &mut Client, handover: Handover) -> Result<()> {
         if let Some(wanted) = self.wanted.take() {
-            let asked = *self.turn.insert(client.connection.now());
+            self.turn = Some(client.connection.now());
             _ = client.run_errand(Errand::AwaitTurn, Some(handover), &wanted)?;
-            client.last_wait_for_turn = *self.turn.insert(client.connection.now()) - asked;
+            self.turn = Some(client.connection.now());
         }
         Ok(())
     }
@@ -65,7 +53,7 @@ impl Contest {
             self.is_too_slow |= turn.is_some_and(|began| now - began >= TURN_MAX);
             self.next_turn = turn.map_or(self.next_turn, |began| now + OTHERS_SHARE * (now - began));
             self.wanted =
-                (self.losses >= self.losses_before_turn && now >= self.next_turn).then(|| records_of(update));
+                (self.losses >= LOSSES_BEFORE_TURN && now >= self.next_turn).then(|| records_of(update));
         }
         Ok(outcome)
     }
