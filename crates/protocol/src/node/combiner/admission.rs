@@ -3,7 +3,7 @@
 //! Its thread also makes cuts and answers for its node. All the large updates of a few dozen writers would give it millions
 //! of locks to look after, and the node would seem to have failed. So they wait here, each among those of about its size.
 
-use super::backlog::Blocked;
+use super::blocked::Blocked;
 use super::making::Making;
 use crate::model::update::STEPS_MAX;
 use std::collections::VecDeque;

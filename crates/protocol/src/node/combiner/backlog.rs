@@ -4,6 +4,7 @@
 //! whose locks are all held is decided straight out of the forwarded words. Only one that must wait is copied.
 
 use super::admission::{Admission, SMALL_STEPS_MAX};
+use super::blocked::Blocked;
 use super::holdings::{HoldingIndex, Holdings};
 use super::making::{Attempt, Making};
 use super::turns::Turns;
@@ -15,7 +16,6 @@ use crate::node::busiest;
 use crate::wire::forwarding::{self, Errand, NOTED};
 use crate::wire::inbox::Session;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 
 /// The outcomes of some batches, by writer.
 pub type Decided = BTreeMap<Session, Vec<RequestOutcome>>;
@@ -26,47 +26,6 @@ struct ForwardedUpdates {
     words: Vec<u64>,
     /// Where its next update begins.
     position: usize,
-}
-
-/// An update that lacks a lock, or waits for the arbiter or for the end of a turn, or else a wait for a turn. The locks that
-/// it has are not let go, so it only ever gains.
-#[derive(Debug)]
-pub struct Blocked {
-    pub writer: Session,
-    request_id: RequestId,
-    errand: Errand,
-    pub steps: Vec<Step>,
-    pub wanted: Vec<HoldingIndex>,
-    /// So many of `wanted`, from the start, are held.
-    held: usize,
-    pub is_bounded: bool,
-    /// Whether [`Admission`] counts it.
-    pub is_let_in: bool,
-    /// The record that it last found in another's turn.
-    kept_from: Option<Place>,
-}
-
-impl Blocked {
-    fn new(writer: Session, request_id: RequestId, errand: Errand, steps: Vec<Step>) -> Blocked {
-        let is_bounded = steps.iter().any(|step| step.action.is_bounded());
-        let (wanted, held, is_let_in, kept_from) = Default::default();
-        Blocked { writer, request_id, errand, steps, wanted, held, is_bounded, is_let_in, kept_from }
-    }
-
-    pub fn awaits_turn(&self) -> bool {
-        self.errand == Errand::AwaitTurn
-    }
-
-    pub fn has_all_locks(&self) -> bool {
-        self.held == self.wanted.len()
-    }
-
-    /// A turn has the locks of all its records, so that no two have a counter in common.
-    pub fn ask_for_locks(&mut self, steps: Range<usize>, holdings: &mut Holdings) {
-        let needs_all = self.awaits_turn();
-        let locked = self.steps[steps].iter().filter(|step| needs_all || step.needs_lock());
-        self.wanted.extend(locked.map(|step| holdings.want(step.place)));
-    }
 }
 
 /// How many items of the backlog each writer has, if any.

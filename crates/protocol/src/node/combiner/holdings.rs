@@ -251,6 +251,13 @@ impl Holdings {
         earlier
     }
 
+    /// Turns do not share a hold, so they are no reason to linger. The last writer of a crowd would never get the lock back.
+    pub fn leave_after_turn(&mut self, index: HoldingIndex) {
+        let holding = &mut self.all[index.0 as usize];
+        (holding.commits, holding.keep_until) = (0, Time::ZERO);
+        self.leave(index);
+    }
+
     /// Takes a waiter away from a lock that is held. If that was the last, `batch` frees it without lingering.
     #[inline]
     pub fn leave_for_good(&mut self, index: HoldingIndex, batch: BatchNumber, changes: &mut Changes) {

@@ -5,10 +5,12 @@
 //! from batch to batch, so that any number of writers' updates share one hold.
 //!
 //! This file posts its batches. `backlog` decides the updates, one by one in `making`, and `admission` lets the large ones in
-//! by and by. `turns` keeps records for transactions, `holdings` is its locks, and `pace` spaces its requests.
+//! by and by. One that must wait is `blocked`. `turns` keeps records for transactions, `holdings` is its locks, and
+//! `pace` spaces its requests.
 
 mod admission;
 mod backlog;
+mod blocked;
 mod holdings;
 mod making;
 mod pace;

@@ -4,7 +4,7 @@
 //! The locks stay the combiner's, and the commit has its conditions as ever. So a turn may end at any moment, and no
 //! outcome depends on it.
 
-use super::backlog::Blocked;
+use super::blocked::Blocked;
 use super::holdings::{HoldingIndex, Holdings};
 use crate::model::ids::{TableId, WriterId};
 use crate::model::table::Place;
@@ -126,7 +126,7 @@ impl Turns {
     pub fn end(&mut self, writer: Session, holdings: &mut Holdings, until: Option<Time>) {
         let Some(turn) = self.under_way.remove(&writer) else { return };
         turn.records.iter().for_each(|record| _ = self.kept.remove(record));
-        turn.locks.into_iter().for_each(|index| holdings.leave(index));
+        turn.locks.into_iter().for_each(|index| holdings.leave_after_turn(index));
         until.inspect(|&until| self.usual_length = (3 * self.usual_length + (until - turn.began)) / 4);
         self.has_ended = true;
     }

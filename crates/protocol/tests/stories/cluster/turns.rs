@@ -140,3 +140,15 @@ fn a_writer_that_has_left_the_queue_gets_no_turn() {
     _ = outcome_within(&mut rig, ONE, 1);
     take_turn(&mut rig, ONE, &record);
 }
+
+#[test]
+fn the_locks_are_free_as_soon_as_the_last_turn_is_over() {
+    let (mut rig, table) = start(2);
+    let additions = steps(table, [0, 1], &[ADD]);
+    take_turn(&mut rig, ONE, &additions);
+    for errand in [Errand::UpdateInTurn, Errand::Update] {
+        send(&mut rig, ONE, errand, &additions);
+        assert_eq!(outcome_within(&mut rig, ONE, 100), Outcome::Committed);
+    }
+    assert_eq!(rig.client.counters().lock_conflicts, 0);
+}

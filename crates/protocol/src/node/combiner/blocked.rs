@@ -1,0 +1,50 @@
+//! What the combiner has copied and set aside, so that it holds up nothing else.
+
+use super::holdings::{HoldingIndex, Holdings};
+use crate::model::ids::RequestId;
+use crate::model::table::Place;
+use crate::model::update::Step;
+use crate::wire::forwarding::Errand;
+use crate::wire::inbox::Session;
+use std::ops::Range;
+
+/// An update that lacks a lock, or waits for the arbiter or for the end of a turn, or else a wait for a turn. The locks that
+/// it has are not let go, so it only ever gains.
+#[derive(Debug)]
+pub struct Blocked {
+    pub writer: Session,
+    pub request_id: RequestId,
+    pub errand: Errand,
+    pub steps: Vec<Step>,
+    pub wanted: Vec<HoldingIndex>,
+    /// So many of `wanted`, from the start, are held.
+    pub held: usize,
+    pub is_bounded: bool,
+    /// Whether `admission` counts it.
+    pub is_let_in: bool,
+    /// The record that it last found in another's turn.
+    pub kept_from: Option<Place>,
+}
+
+impl Blocked {
+    pub fn new(writer: Session, request_id: RequestId, errand: Errand, steps: Vec<Step>) -> Blocked {
+        let is_bounded = steps.iter().any(|step| step.action.is_bounded());
+        let (wanted, held, is_let_in, kept_from) = Default::default();
+        Blocked { writer, request_id, errand, steps, wanted, held, is_bounded, is_let_in, kept_from }
+    }
+
+    pub fn awaits_turn(&self) -> bool {
+        self.errand == Errand::AwaitTurn
+    }
+
+    pub fn has_all_locks(&self) -> bool {
+        self.held == self.wanted.len()
+    }
+
+    /// A turn has the locks of all its records, so that no two have a counter in common.
+    pub fn ask_for_locks(&mut self, steps: Range<usize>, holdings: &mut Holdings) {
+        let needs_all = self.awaits_turn();
+        let locked = self.steps[steps].iter().filter(|step| needs_all || step.needs_lock());
+        self.wanted.extend(locked.map(|step| holdings.want(step.place)));
+    }
+}

@@ -1,0 +1,51 @@
+# Turns for transactions that keep losing
+
+## The problem
+
+`transact` only retried. A closure of 15 ms never committed beside a client that wrote its record every 2 ms. On one
+record, one client made 1,808 commits a second and 256 made 149, with 83 tries each.
+
+## The options
+
+Only the last was built. The others were turned down on paper.
+
+- **Take the locks by CAS before reading.** That is `reserve`, which is no queue: a loser still races for the lock, and
+  waiting for one lock while keeping another breaks L4. Bounded counters have no lock at all.
+- **Have the combiner hand the locks to the writer.** The commit would take one cut and not two. But it needs a new way
+  for a lock to change hands, on which outcomes would depend.
+- **Give each client a slice of time, for several transactions.** To hide a handover of 25 ms among 256 clients, a round
+  would take over 10 s.
+- **The combiner keeps the locks, and sets other writers' changes aside.** The commit keeps its conditions, so a turn can
+  be broken off at any moment, and no rule of the design changes.
+
+A waiting writer polls after an eighth of its wait, and 256 on one machine rest for 25 ms between looks. By calculation
+that alone would leave under 100 turns a second. So the sequencer publishes each one's expected wait. Turns were never
+measured without that.
+
+## Numbers
+
+Five nodes and all the clients shared four cores of a busy machine, in the optimised test build. Each figure is one run of
+3 s, in which every client reads and rewrites one record.
+
+| Clients | 1 | 4 | 64 | 256 |
+| --- | --: | --: | --: | --: |
+| Commits a second | 1,106 | 565 | 521 | 416 |
+| Share of one client's rate | 100% | 51% | 47% | 38% |
+| The same before, on other cores | 100% | 92% | 33% | 8% |
+| Tries for each | 1 | 3 | 3 | 3 |
+| p99, ms | 1.7 | 10 | 135 | 750 |
+| p99 before | 1.3 | 51 | 576 | 3,100 |
+| Fewest and most commits of a client | | 424, 428 | 25, 26 | 5, 8 |
+
+The aim for 256 clients was half of one client's rate, and was missed. A commit in a turn takes two cuts, one to reach the
+combiner and one to happen, so about half is the most that this design gives. A few clients pay for that too: four are fair
+now, and together slower than before. Handing the lock to the writer is the way to more.
+
+## What failed
+
+**Trying for 20 ms before queueing**, unless the client's last transaction had met a long queue, was meant to give a few
+clients their old rate back. It cut the tries in a crowd to 2.1. But four clients made 136 a second and sixteen made 222,
+in a run beside a build in which one client made 653. It was taken out again.
+
+The likely reason is that the combiner kept the lock for 50 ms after each turn, and a race tries such a lock four times
+before it is forwarded. So a turn's locks no longer linger. The wait of 20 ms has not been tried with that.
