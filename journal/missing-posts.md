@@ -31,7 +31,7 @@ A ready line may make a detour, and land late. So the recipients cannot go in th
 and every ready line repeats them. If they are not there, the batch waits for the next line.
 
 The first way also failed `failed-once/2100015546.ron`, with a wait of 5.05 s outside the envelope: two members are slow and two have crashed, and the slow ones are set aside one after the other.
-The second way passes it, but has not cured that wait. 3f631199 has it too, for 5.20 s, if the script is given the seed 156. Any change to the traffic draws that script's run anew, and about one draw in a hundred fails.
+The second way passes it, but has not cured that wait. 3f631199 has it too, for 5.20 s, if the script is given the seed 156. Any change to the traffic draws that script's run anew. With the first way 2 of 150 draws failed, and with 3f631199 1 of 158.
 
 ## Whether it is whole
 
@@ -45,7 +45,10 @@ So what is applied is what was checked, and E2's fetched entries can be added to
 | --- | --- |
 | End the process. | Not tried. One broken writer could then end all three holders of a shard. |
 | Stay sealed, and refuse the next map. | Built. It was safe, but the member trailed for ever, since it answered probes and so was never replaced. |
-| **Open the next map, with its replicas one cut behind.** | Chosen. Logs and images are all dated by cuts, so they stay true. A follower that finds no log was already copied again, so this needed nothing new. |
+| **Open the next map, with its replicas one cut behind.** | Chosen. Logs and images are all dated by cuts, so they stay true. A follower that finds no log was already copied again. |
+
+That was not quite all. The new sweep's seed 20,000,000,084 ended the epoch for a drain, before anybody had found the member late. The next map had it serving, and its first cut waited for a log that nobody had, for good,
+since a replica that is catching up is excused. Now a serving replica that finds no log says so in its report, as a follower does, and that counts as lateness.
 
 Until the epoch ends, the member looks again every 10 ms, which is what a late post will need. The coordinator still counts it as having the last cut (C4), so it is one of the two failures that the data survives.
 
