@@ -73,6 +73,10 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [known-issues-again.md](known-issues-again.md): each known issue measured again, and the waits under hiccups on one machine.
 - [simulated-weather.md](simulated-weather.md): shared machines' lateness in the simulator, and how near it comes to the real waits.
 - [review-fixes.md](review-fixes.md): ten bugs that an outside review found, their tests, and what the fixes cost.
+- [earlier-result.md](earlier-result.md): starting a run from an earlier result.
+- [going-round.md](going-round.md): going round slow machines.
+- [missing-posts.md](missing-posts.md): telling a missing post from none.
+- [turns-for-transactions.md](turns-for-transactions.md): turns for transactions that keep losing.
 - [handles-rounds-and-inputs.md](handles-rounds-and-inputs.md): handles, rounds and inputs: a group is told, and does not guess.
 - [histories.md](histories.md): histories, old disks, and salvages that know nothing.
 - [keyed-tables.md](keyed-tables.md): keyed tables.
@@ -550,6 +554,10 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 379: an older etcd never got a vote, and `farline start` said nothing](bugs/bug-379-older-etcd-never-votes.md)
 - [Bug 385: a member took differing collective calls for an ordinary change](bugs/bug-385-differing-calls-pass-for-a-change.md)
 - [Bug 390: a group's call in Python met the same pause for ever](bugs/bug-390-group-call-meets-one-pause-for-ever.md)
+- [Bug 369: a resumed run finished its old graph if a share was behind a link](bugs/bug-369-resumed-run-finishes-an-old-graph.md)
+- [Bug 370: `louvain` cut small components up](bugs/bug-370-small-components-are-cut-up.md)
+- [A slow transaction never committed beside a busy writer](bugs/bug-381-slow-transaction-starves.md)
+- [Large updates unseated a healthy sequencer](bugs/bug-382-large-updates-unseat-the-sequencer.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)
