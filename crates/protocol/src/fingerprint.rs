@@ -113,7 +113,7 @@ const FINGERPRINTS: &[&str] = &[
     "2b0a786e72e9872c",
     "38f5023eb041b960",
     "474c2d75dfcc66ee",
-    "6303a9a6cee35b06",
+    "f15227491de83aaa",
 ];
 
 #[test]
