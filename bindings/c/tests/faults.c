@@ -177,9 +177,9 @@ static void a_checkpoint_is_restored(Bank *bank) {
     EXPECT(!memcmp(saved, found, sizeof found));
 
     const char *cluster = getenv("FARLINE_CLUSTER");
-    EXPECT(farline_restore_table(cluster, "bank", NULL, &(FarlineRestore){0}, NULL, NULL, &restored) == FARLINE_INVALID);
+    EXPECT(farline_restore_table(cluster, "bank", NULL, &(FarlineRestore){.checkpoint = "newest"}, NULL, NULL, &restored) == FARLINE_INVALID);
     EXPECT(farline_restore_table(cluster, "bank", "copy", &(FarlineRestore){.nodes = 3}, NULL, NULL, &restored) == FARLINE_INVALID);
-    OK(farline_restore_table(cluster, "bank", "copy", &(FarlineRestore){0}, NULL, NULL, &restored));
+    OK(farline_restore_table(cluster, "bank", "copy", &(FarlineRestore){.checkpoint = "newest"}, NULL, NULL, &restored));
     farline_json_free(restored);
     Bank copy = *bank;
     OK(farline_open_table(bank->client, "copy", &copy.table));
