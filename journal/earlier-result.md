@@ -21,3 +21,16 @@ These ran with two workers on busy cores, on astro-ph, email-enron and soc-slash
 | A price of 0.2, not on soc-slashdot | 2 | 0.2 to 0.4%, -0.008 to -0.002 | 0.6%, 0.000 to +0.001 (astro-ph) |
 
 The cap gained nothing, and went. A price of 0.1 left room below 5% and lost too much for `leiden`, so the price is 0.07. It was chosen on these three graphs.
+
+## What the chosen price gives
+
+These are four draws of each graph and method, with two workers on busy cores. The modularity is against the mean of four fresh runs, whose own spread is 0.001 to 0.006.
+
+| Graph | `louvain`: moved, modularity | `leiden` |
+| --- | --- | --- |
+| astro-ph | 0.8 to 1.0%, -0.002 to 0.000 | 1.7 to 1.9%, -0.002 to +0.001 |
+| email-enron | 0.9 to 1.2%, -0.008 to +0.004 | 1.3 to 1.5%, -0.006 to +0.005 |
+| soc-slashdot | 2.3 to 2.5%, -0.004 to 0.000 | 3.5 to 3.7%, -0.017 to +0.001 |
+
+So the 5% hold, and the 0.005 are missed in 6 runs of 24. On a generated graph of 30 million edges and 32 quiet cores, `louvain --from` clustered in 2.66, 2.62 and 2.73 s against 4.17, 4.21 and 4.18 s,
+at the same modularity. That is 64% of the time, where the aim was half.

@@ -53,3 +53,8 @@ Two histories' numbers meet once in 16 million repairs, and a checkpoint of the 
 
 The store has a list, in which a map replaces only those that it descends from. The cluster's number alone would not do as a key, since two rival maps of one cluster share it. For the same reason a scheduled checkpoint looks for its own node among the active members
 of the map that it has reached, which implies the number. It then fails and says so. To take the checkpoint all the same, a client would have to connect past the store, and keep its record of the last checkpoint out of the other cluster's value. That was not built.
+
+## What a tester found
+
+A tester (a model) cut the power of each pair of three machines under load, and lost nothing after the repair. Two flaws are left. `farline start` on such a machine prints nothing until
+the repair has been made, though `farline status` names it. And after a repair, `status` says that the last checkpoint "has not been restored", though the cluster's records are newer.

@@ -20,10 +20,17 @@ Meanwhile ordinary files drew warnings or refusals (bugs 371 to 373).
 - Every headerless first column that counts four rows is refused. The exception for paths and rings has gone, and so has the test that the other columns look alike,
   which had let an index pass before a small set of targets.
 - An index with gaps is still refused only by its values. To refuse every first column of distinct numbers would refuse most large weighted lists, whose first thousand sources differ.
-- `vertices_1.csv` to `vertices_12.csv` cannot be told from `sales_1.csv` to `sales_12.csv` of a year that began in April. The names now decide: bare numbers, and those beside
-  `month`, `week` or `day`, may be dates, and all others are counts. The drawn test of tables has `month_N` where it had `sales_N`.
+- `vertices_1.csv` to `vertices_12.csv` cannot be told from `sales_1.csv` to `sales_12.csv` of a year that began in April. At first every word but `month`, `week` and `day` was
+  taken for a count's. Two testers (models) then loaded `sales_N` in the wrong order, so the list of words that prove a count has grown instead.
 - Parquet's decimals are read by one type, for graphs, for ids and for fields of integers (bug 373).
-- The warnings about an index, about `0,1` and about skipped comments have gone, since each of their cases is now proven or refused.
+- The warnings about an index and about `0,1` have gone. That about skipped comments went too, and came back for those that have a row's shape, such as `#12,2` among numbers.
+- The testers also found that any comment had made `0,1` an edge, that `# edge v w` passed for having a weight, and that rows were skipped whose `#` was in a column that is left out, or in a spreadsheet's
+  `#N/A`. Those are refused now, and so are `# source target time` and `index,node,value`.
+
+## Left
+
+- A shuffled or gapped index with no header is still read as vertices if the targets are few. It is a known issue.
+- Parquet whose vertices are in a range index cannot be read by any option, and a count of edges that is too high names none.
 
 ## Cost
 

@@ -49,3 +49,8 @@ in a run beside a build in which one client made 653. It was taken out again.
 
 The likely reason is that the combiner kept the lock for 50 ms after each turn, and a race tries such a lock four times
 before it is forwarded. So a turn's locks no longer linger. The wait of 20 ms has not been tried with that.
+
+## A turn that cannot be long enough
+
+A tester (a model) ran ten workers on three records, six of them with closures of 1 s. Each slow one took whole turns in vain, so a quick transaction waited for up to 4.9 s, where it had waited 1.1 s,
+and a fifth as many committed. A transaction whose last run took longer than a turn now asks for none.

@@ -138,7 +138,7 @@ def write(draw, table, folder):
         cuts = [0, *sorted(draw.chance.choices(range(len(frame)), k=draw.one_of(1, 2, 11))), len(frame)]
         counted = ["part-{0}", "part.{0:05}", "{0:08x}", "2024-{0}-28"]
         # A year of twelve parts, which begins in July.
-        months = ["{3:02}", "month_{3}"] * 2 * (len(cuts) == 13)
+        months = ["{3:02}", "sales_{3}"] * 2 * (len(cuts) == 13)
         pattern = draw.one_of(*counted, "joined-{1}", "{2:032x}-0", *months)
         draw.causes |= set() if pattern in counted else {UNCOUNTED, OUT_OF_ORDER}
         for number in range(len(cuts) - 1):

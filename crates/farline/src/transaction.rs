@@ -87,6 +87,7 @@ impl Client {
             };
             let snapshot = prepare().map_err(|error| contest.explain(error))?;
             work.begin_run();
+            contest.begin_run(self.connection.now());
             let mut transaction = Transaction {
                 client: self,
                 work: &mut work,

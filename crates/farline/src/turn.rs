@@ -24,7 +24,8 @@ pub(crate) struct Contest {
     /// Since when it has had a turn, or has been asking for one.
     turn: Option<Time>,
     next_turn: Time,
-    /// Whether it has outlasted one.
+    run_began: Time,
+    /// Whether its last run would have outlasted one. That would keep the others waiting in vain.
     is_too_slow: bool,
 }
 
@@ -39,6 +40,10 @@ impl Contest {
         Ok(())
     }
 
+    pub fn begin_run(&mut self, now: Time) {
+        self.run_began = now;
+    }
+
     /// Whether the next run does not begin with that.
     pub fn is_left_to_chance(&self) -> bool {
         self.wanted.is_none()
@@ -46,14 +51,14 @@ impl Contest {
 
     pub fn commit(&mut self, client: &mut Client, handover: Handover, update: &Update) -> Result<Outcome> {
         let errand = if self.turn.is_some() { Errand::UpdateInTurn } else { Errand::Update };
+        self.is_too_slow = client.connection.now() - self.run_began >= TURN_MAX;
         let outcome = client.run_errand(errand, Some(handover), update)?;
         let (turn, now) = (self.turn.take(), client.connection.now());
         if outcome != Outcome::Committed {
             self.losses += 1;
-            self.is_too_slow |= turn.is_some_and(|began| now - began >= TURN_MAX);
             self.next_turn = turn.map_or(self.next_turn, |began| now + OTHERS_SHARE * (now - began));
-            self.wanted =
-                (self.losses >= LOSSES_BEFORE_TURN && now >= self.next_turn).then(|| records_of(update));
+            self.wanted = (self.losses >= LOSSES_BEFORE_TURN && !self.is_too_slow && now >= self.next_turn)
+                .then(|| records_of(update));
         }
         Ok(outcome)
     }

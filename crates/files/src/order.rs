@@ -7,8 +7,8 @@ use crate::calendar::{self, YEARS};
 
 /// How Spark marks its parts. It writes none for a partition that has no rows.
 const SPARK_MARK: &str = "-c000";
-/// A number beside one of these words may be a date. Any other word says that it counts something else.
-const WORDS_FOR_A_DATE: [&str; 3] = ["month", "week", "day"];
+/// A number behind one of these words is no date.
+const WORDS_FOR_A_PART: &str = "part partition chunk shard batch piece block split rank worker vertex vertices node nodes edges records rows";
 
 /// What the names of some parts prove.
 #[derive(Clone, Debug, PartialEq)]
@@ -65,9 +65,10 @@ impl Order {
 /// Whether what counts the parts may be a whole round of the calendar. `name` is that of one of them.
 fn may_begin_anywhere(keys: &[Key], name: &[u8]) -> bool {
     let name = String::from_utf8_lossy(name).to_lowercase();
-    let stem = &name[..name.rfind(|it: char| it.is_ascii_digit()).unwrap_or(0)];
-    let is_count =
-        stem.contains(char::is_alphabetic) && !WORDS_FOR_A_DATE.iter().any(|word| name.contains(word));
+    let is_count = name
+        .split(|it: char| !it.is_alphabetic())
+        .any(|word| WORDS_FOR_A_PART.split(' ').any(|it| it == word))
+        || name.contains("-of-");
     let has_year = numbers(name.as_bytes()).filter_map(crate::parse_word).any(calendar::begins_with_year);
     let varying = (0..keys[0].len()).find(|&place| keys.iter().any(|key| key[place] != keys[0][place]));
     !is_count && !has_year && varying.is_some_and(|at| calendar::fill_a_round(keys.iter().map(|key| key[at])))
@@ -249,12 +250,10 @@ mod tests {
         let names = |pattern: &str, numbers: std::ops::RangeInclusive<u32>| {
             Vec::from_iter(numbers.map(|it| pattern.replace('#', &format!("{it:02}")))).join(" ")
         };
-        for (pattern, last) in
-            [("#.csv", 12), ("sales_month_#", 12), ("#-15", 12), ("day-#", 31), ("week#", 52)]
-        {
+        for (pattern, last) in [("#.csv", 12), ("sales_#", 12), ("#-15", 12), ("day-#", 31), ("week#", 52)] {
             assert_eq!(order(&names(pattern, 1..=last)), Order::Unknown, "{pattern}");
         }
-        let counted = Vec::from_iter((1..=12).map(|it| OsString::from(format!("{it}.csv"))));
+        let counted = Vec::from_iter((1..=12).map(|it| OsString::from(format!("data_{it}.csv"))));
         let mut sorted = counted.clone();
         assert_eq!((Order::sort(&mut sorted), sorted), (Order::Unknown, counted));
         for (pattern, numbers) in [

@@ -126,6 +126,7 @@ fn tables_that_were_dropped_before_a_stop_come_back_only_if_they_are_asked_for()
     }
     lab.up(3);
     fail(&mut lab.farline("restore --checkpoint newest"), "dropped before the cluster was stopped");
+    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
     succeed(&mut lab.farline(&format!("restore --checkpoint {old}")));
     assert!(lab.contents() == contents);
 }
@@ -140,6 +141,7 @@ fn nor_do_they_if_the_nodes_have_ended_without_the_command() {
     lab.cut_power();
     lab.up(3);
     fail(&mut lab.farline("restore --checkpoint newest"), "dropped before the cluster was stopped");
+    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
 }
 
 #[test]
@@ -219,6 +221,7 @@ fn even_if_somebody_has_looked_at_the_older_one_in_between() {
     move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
     lab.up(3);
     fail(&mut lab.farline("restore --checkpoint newest"), &format!("no node has {last}"));
+    fail(&mut lab.farline("restore"), &format!("no node has {last}"));
 }
 
 #[test]
@@ -228,6 +231,7 @@ fn and_that_its_tables_had_been_dropped() {
         succeed(&mut lab.farline(command));
     }
     fail(&mut lab.farline("restore --checkpoint newest"), "dropped before the cluster was stopped");
+    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
     succeed(&mut lab.farline("restore --checkpoint newest --table wide"));
 }
 

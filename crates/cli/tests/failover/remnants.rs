@@ -136,6 +136,11 @@ fn an_update_that_only_a_former_spare_has_is_in_the_file() {
     signal(former.pid, Signal::CONT);
     throttle.set(false);
 
+    wait_until_missed(&cluster, gone.len());
+    let nowhere = ["--confirm-ended", "--keep-in", "/dev/null"];
+    fail(order_to_give_up(&cluster, &gone).args(nowhere), "nothing was given up");
+    assert!(map(cluster.name()).losses.is_empty());
+
     let (file, ids) = salvage(&cluster, &gone);
     let lost = BTreeSet::from_iter(client.lost_ids(&tally.table).unwrap());
     assert!(ids.is_subset(&lost), "it has records that are still served");

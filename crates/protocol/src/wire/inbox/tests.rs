@@ -175,7 +175,13 @@ fn damaged_entries_change_nothing_outside_the_record() {
     let (mut random, mut changed) = (fastrand::Rng::with_seed(2), 0);
     for _ in 0..1000 {
         let edits = draw(&mut random);
-        let (mut words, range) = find(&post(&mut Changes::default(), &mut Posts::default(), &edits, &[]));
+        let mut posts = Posts::default();
+        let post = post(&mut Changes::default(), &mut posts, &edits, &[]);
+        if edits.is_empty() {
+            assert_eq!(posts.members().count(), 0, "a batch with no edits has no post");
+            continue;
+        }
+        let (mut words, range) = find(&post);
         for _ in 0..range.len() / 30 {
             words.as_mut_bytes()[random.usize(range.clone())] = random.u8(..);
         }
