@@ -13,3 +13,6 @@ Found by a tester who looked for the limits of scaling.
 **`Paused` with no pause.** This was not traced. From the code, a gap of over 30 ms counts as a stop if the watcher has blocked even once besides its sleep, as on a page fault or a mutex. On overloaded cores both are likely. An update that then waits for 1.5 s lapses, and these waited far longer.
 
 **Test.** `crates/protocol/tests/stories/cluster/large_updates.rs`.
+
+**What the tester's script shows now.** In one run on four cores beside a build, no update failed and the other table waited up to 0.34 s, so the script passes.
+But the map still changed three times, and the longest large update took 10 s. So the bug is eased, and not ended.
