@@ -42,6 +42,7 @@ impl Host {
         id: NodeId,
         address: SocketAddr,
         settings: Settings,
+        waits_for_all: bool,
     ) -> Host {
         let (machine, memory) = (machine_of(address), Memory::default());
         let member = Member {
@@ -52,6 +53,7 @@ impl Host {
             network: 1,
             memory_bytes: 32 << 30,
             draining: false,
+            waits_for_all,
         };
         let id = stage.spawn(machine, Some(memory.clone()));
         network.listen(address, id);

@@ -80,6 +80,9 @@ pub struct Plan {
     /// Whether the relays form a grid, however few they are.
     #[serde(default)]
     pub has_grid: bool,
+    /// Whether the cluster goes round its slow machines while it has eight or more. If not, it is founded to wait for all.
+    #[serde(default)]
+    pub goes_round: bool,
     /// The machine of each founder.
     pub nodes: Vec<Machine>,
     /// Bounds the nodes, and the numbers of their machines.
@@ -154,6 +157,7 @@ impl Plan {
             let machines = if dice.bool() { dice.u8(8..=9) } else { dice.u8(8..=16) };
             plan.nodes = (0..machines).map(Machine::numbered).collect();
             (plan.nodes_max, plan.spree) = (machines + 4, plan.spree * 2);
+            plan.goes_round = true;
         } else if has_hiccups(seed) {
             // Updates must be under way throughout a stall.
             plan.nodes = (0..dice.pick(&[5, 5, 6, 7, 8, 9, 10, 12])).map(Machine).collect();
@@ -221,6 +225,7 @@ impl Plan {
             costs,
             uses_relays,
             has_grid: false,
+            goes_round: false,
             nodes,
             nodes_max: 10,
             tuning,

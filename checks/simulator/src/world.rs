@@ -113,7 +113,8 @@ impl World {
             .filter(|_| !has_lost_its_home);
         let settings =
             Settings { may_have_forerunner: !self.maps.is_empty(), predecessor, ..self.plan.settings() };
-        let host = Host::start(&mut self.stage, &mut self.network, id, address, settings);
+        let host =
+            Host::start(&mut self.stage, &mut self.network, id, address, settings, !self.plan.goes_round);
         self.stage.tell(Detail::Faults, format_args!("{:?} is a node at {address}", host.id));
         self.lives.push((host.member.id, host.id));
         self.hosts.insert(host.id, host);

@@ -115,7 +115,16 @@ mod tests {
 
     fn node_at(address: SocketAddr) -> Member {
         let machine = "a".into();
-        Member { id: NodeId(1), address, machine, pid: 2, network: 0, memory_bytes: 0, draining: false }
+        Member {
+            id: NodeId(1),
+            address,
+            machine,
+            pid: 2,
+            network: 0,
+            memory_bytes: 0,
+            draining: false,
+            waits_for_all: false,
+        }
     }
 
     #[test]

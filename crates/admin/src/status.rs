@@ -398,7 +398,16 @@ mod tests {
     fn is_current(second_report: Result<Response>, second_description: Result<Response>) -> bool {
         let active = [1, 2].map(|port: u16| {
             let (id, address, machine) = (NodeId(port.into()), ([127, 0, 0, 1], port).into(), "a".into());
-            Member { id, address, machine, pid: 2, network: 0, memory_bytes: 0, draining: false }
+            Member {
+                id,
+                address,
+                machine,
+                pid: 2,
+                network: 0,
+                memory_bytes: 0,
+                draining: false,
+                waits_for_all: false,
+            }
         });
         let reports = [(active[0].address, report(1)), (active[1].address, second_report)].into();
         let mut survey = Survey { reports, ..Survey::default() };

@@ -86,6 +86,14 @@ pub struct Tuning {
     /// How long after one checkpoint the next is taken unasked, such as 90s or 2h, or never
     #[arg(long, value_name = "TIME", default_value = "15m", value_parser = parse_interval)]
     pub checkpoint_every: Duration,
+    // It keeps every acknowledged record whole on each of its three holders, so that a salvage after a third crash loses
+    // less. It is off because every update then waits for the slowest machine (journal/going-round.md). Give it where the
+    // machines are your own and steady, and a third crash within two seconds is a real risk.
+    /// Found a cluster in which every update waits for every active node, as it does below eight machines.
+    /// It counts if any founder has it, and lasts until the cluster is stopped
+    #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true, action = clap::ArgAction::Set)]
+    #[arg(default_value_t = false, default_missing_value = "true", hide_possible_values = true)]
+    pub wait_for_all: bool,
 }
 
 /// Zero stands for never.

@@ -139,6 +139,7 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
         advertise: arguments.advertise,
         is_temporary: arguments.temporary,
         founders: settings.nodes,
+        waits_for_all: settings.tuning.wait_for_all,
         machine: settings.machine,
         memory_bytes: settings.memory,
         history_bytes: settings.tuning.history,

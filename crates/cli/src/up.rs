@@ -24,8 +24,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { cluster, nodes, memory, tuning: Tuning { history, log, disorder, checkpoint_every } } =
-        arguments;
+    let Arguments { cluster, nodes, memory, tuning } = arguments;
+    let Tuning { history, log, disorder, checkpoint_every, wait_for_all } = tuning;
     let plan = Plan {
         nodes,
         disorder,
@@ -33,6 +33,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         history_bytes: history,
         log_bytes: log,
         checkpoint_interval: Some(checkpoint_every),
+        waits_for_all: wait_for_all,
         ..Plan::default()
     };
     let cluster = LocalCluster::start(&this_program()?, cluster.directory()?, plan)?;

@@ -78,6 +78,7 @@ mod tests {
             pid: 1,
             network: 0,
             draining: false,
+            waits_for_all: false,
             id: NodeId(port.into()),
             address: ([127, 0, 0, 1], port).into(),
             machine: machine.into(),

@@ -49,6 +49,8 @@ pub struct Options {
     pub advertise: Option<SocketAddr>,
     /// How many nodes the first map waits for.
     pub founders: usize,
+    /// Whether a cluster that it founds is to wait for every active member, however many there are.
+    pub waits_for_all: bool,
     /// Whether the cluster ends with the command that has started it, so that nobody counts on its records.
     pub is_temporary: bool,
     /// The name of its machine. The default is the host name.
@@ -113,6 +115,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         pid: std::process::id(),
         network: if claim.is_ok() { Presence::network() } else { 0 },
         draining: false,
+        waits_for_all: options.waits_for_all,
         memory_bytes: budget.memory_bytes,
     };
     let _presence = Presence::show(me.id.0).context("cannot show this machine that the node runs")?;

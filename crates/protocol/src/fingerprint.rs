@@ -186,6 +186,7 @@ pub fn member() -> Member {
         network: 0,
         memory_bytes: 1 << 30,
         draining: false,
+        waits_for_all: false,
     }
 }
 

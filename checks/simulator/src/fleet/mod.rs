@@ -141,7 +141,7 @@ impl Fleet {
         };
         for machine in (0..self.machines.count).map(site::machine) {
             let (id, address) = (NodeId(self.stage.dice.u64(..)), paths::address(machine, 7000));
-            let host = Host::start(&mut self.stage, &mut self.network, id, address, settings.clone());
+            let host = Host::start(&mut self.stage, &mut self.network, id, address, settings.clone(), true);
             self.hosts.insert(host.id, host);
         }
         self.require("founding", |fleet| fleet.hosts.values().all(|host| host.node.epoch().is_some()))

@@ -43,6 +43,8 @@ pub struct Plan {
     pub agent_threads: Option<usize>,
     /// How long after one checkpoint the next is taken unasked, if not the default. With zero, none is.
     pub checkpoint_interval: Option<Duration>,
+    /// Whether every update waits for every active node, even if there are eight or more.
+    pub waits_for_all: bool,
 }
 
 impl Default for Plan {
@@ -55,6 +57,7 @@ impl Default for Plan {
             log_bytes: None,
             agent_threads: None,
             checkpoint_interval: None,
+            waits_for_all: false,
         }
     }
 }
@@ -175,6 +178,7 @@ impl LocalCluster {
             log_bytes,
             agent_threads,
             checkpoint_interval,
+            waits_for_all,
         } = self.plan;
         // Each counts twice, since the applier gets as many, and the workers need cores too.
         let agent_threads = agent_threads.unwrap_or_else(|| (machine::cores() / (3 * nodes)).max(1));
@@ -192,6 +196,7 @@ impl LocalCluster {
             .args(["--memory", &budget.memory_bytes.to_string()])
             .args([format!("--history={}", budget.history_bytes), format!("--log={}", budget.log_bytes)])
             .args(self.is_temporary.then_some("--temporary"))
+            .args(waits_for_all.then_some("--wait-for-all"))
             .args(checkpoint_interval.map(|it| format!("--checkpoint-every={}ms", it.as_millis())))
             .args(["--agent-threads", &agent_threads.to_string()])
             .args(["--disorder", &disorder.to_string()])

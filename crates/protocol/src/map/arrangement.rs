@@ -13,6 +13,9 @@ pub const COPIES: usize = 3;
 /// A read may pass over one in so many of the active members besides the witnesses, once all are on so many machines.
 const MEMBERS_PER_LAGGARD: usize = 3;
 const LAGGARDS_FROM_MACHINES: usize = 5;
+/// From so many active machines on, a cluster goes round its slow ones: one in so many of them.
+const GOING_ROUND_FROM_MACHINES: usize = 8;
+const MACHINES_PER_LAGGING: usize = 3;
 
 /// One life of one node, as it describes itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +35,8 @@ pub struct Member {
     pub memory_bytes: u64,
     /// Whether it is handing its shards over, in order to leave.
     pub draining: bool,
+    /// Whether a cluster that it founds is to [wait for all](Map::waits_for_all).
+    pub waits_for_all: bool,
 }
 
 impl Member {
@@ -204,6 +209,8 @@ pub struct Map {
     pub witness_shard: ShardId,
     /// Which of the witnesses makes the cuts. It is the first, unless a spare does so for a replica that is late.
     pub sequencer_rank: u8,
+    /// Whether no member may lag, however many there are. It is so for good if any founder has asked for it.
+    pub waits_for_all: bool,
 }
 
 impl Map {
@@ -239,6 +246,14 @@ impl Map {
     /// on serving the state before it.
     pub fn makes_cuts(&self) -> bool {
         self.witnesses().len() == COPIES && self.unsealed.is_empty()
+    }
+
+    /// F: how many active members may have yet to apply a cut when it closes. Where it is 0, everything waits for them all.
+    /// It takes a sort to count the machines, so whoever needs it often keeps it.
+    pub fn lagging_max(&self) -> usize {
+        let machines = self.machines_of(self.active());
+        let may_lag = !self.waits_for_all && self.makes_cuts() && machines >= GOING_ROUND_FROM_MACHINES;
+        if may_lag { machines / MACHINES_PER_LAGGING } else { 0 }
     }
 
     /// How many late members a read may pass over, for other replicas of their records. With fewer than five machines

@@ -66,6 +66,7 @@ impl Succession<'_> {
             most_machines: old.most_machines,
             witness_shard,
             sequencer_rank: 0,
+            waits_for_all: old.waits_for_all,
         };
         let position = |old: &Member| {
             // R12: a process that has restarted is another member, even at the same address.
@@ -196,6 +197,7 @@ impl Map {
             most_machines: machines(&members),
             witness_shard: ShardId(0),
             sequencer_rank: 0,
+            waits_for_all: members.iter().any(|founder| founder.waits_for_all),
             members,
             standings,
             shards,

@@ -225,8 +225,16 @@ mod tests {
     #[test]
     fn eight_million_scattered_records_of_two_billion_are_all_rescued() {
         let (address, machine) = (([10, 0, 0, 1], 7).into(), "a".into());
-        let member =
-            Member { id: NodeId(1), address, machine, pid: 2, network: 0, memory_bytes: 0, draining: false };
+        let member = Member {
+            id: NodeId(1),
+            address,
+            machine,
+            pid: 2,
+            network: 0,
+            memory_bytes: 0,
+            draining: false,
+            waits_for_all: false,
+        };
         let (mut map, mut metadata) = (Map::first(1, Epoch(1), vec![member]), Metadata::new(1));
         let (table, record_count) = (metadata.next_table, 2_000_000_000);
         let shape = Shape::new(table, 8, map.shard_bits(), record_count);

@@ -247,6 +247,8 @@ pub struct Role {
     pub is_active: bool,
     pub takes_updates: bool,
     pub is_large: bool,
+    /// [`Map::lagging_max`].
+    pub lagging_max: usize,
     /// [`Map::short_shards`], which takes too long to count for each report.
     pub short_shards: usize,
     /// Of how many shards it has a replica.
@@ -274,6 +276,7 @@ impl Role {
             is_active: map.is_active(me),
             takes_updates: map.takes_updates(),
             is_large: map.is_large(),
+            lagging_max: map.lagging_max(),
             short_shards: map.short_shards(),
             shard_count: map.shards_of(me).count() as u64,
             logged: map.shard_ids().filter(|shard| duties[shard.index()].logs).collect(),

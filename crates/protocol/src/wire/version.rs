@@ -155,6 +155,7 @@ mod tests {
             network: 0,
             memory_bytes: 0,
             draining: false,
+            waits_for_all: false,
         });
         assert!(!stopped.to_stored().ends_with(vacancy.as_bytes()));
         assert_eq!(stopped.cleared(None).stopped, None);

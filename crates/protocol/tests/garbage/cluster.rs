@@ -56,7 +56,16 @@ fn address(node: usize) -> SocketAddr {
 
 fn start_node(index: usize) -> Option<(Node, Memory)> {
     let (id, address, machine) = (NodeId(1 + index as u64), address(index), index.to_string());
-    let me = Member { id, address, machine, pid: 1, network: 0, memory_bytes: 1 << 30, draining: false };
+    let me = Member {
+        id,
+        address,
+        machine,
+        pid: 1,
+        network: 0,
+        memory_bytes: 1 << 30,
+        draining: false,
+        waits_for_all: true,
+    };
     let (recent_history_bytes, pinned_history_bytes, memory) = (1 << 18, 1 << 18, Memory::default());
     let settings =
         Settings { founders: FOUNDERS, recent_history_bytes, pinned_history_bytes, ..Settings::default() };

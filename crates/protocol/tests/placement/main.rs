@@ -27,6 +27,7 @@ fn member(number: u64, machine: u64) -> Member {
         network: 0,
         memory_bytes: 1 << 40,
         draining: false,
+        waits_for_all: false,
     }
 }
 

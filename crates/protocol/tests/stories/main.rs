@@ -20,7 +20,7 @@ const CLUSTER: u64 = 7;
 const BEGAN: CutNumber = CutNumber(5);
 const SHAPE: Shape = Shape::new(TableId(16), 8, 0, 1);
 
-/// Those from 900 share a machine, and so does each hundred from 1,000.
+/// Those from 900 share a machine, and so does each hundred from 1,000. A cluster that they found waits for all.
 fn member(number: u16) -> Member {
     Member {
         id: NodeId(number.into()),
@@ -30,6 +30,7 @@ fn member(number: u16) -> Member {
         network: 1,
         memory_bytes: 1 << 30,
         draining: false,
+        waits_for_all: true,
     }
 }
 
@@ -58,6 +59,7 @@ fn map(epoch: u32, members: &[u16], serving: usize) -> Arc<Map> {
         most_machines: members.len(),
         witness_shard: Default::default(),
         sequencer_rank: 0,
+        waits_for_all: true,
     })
 }
 

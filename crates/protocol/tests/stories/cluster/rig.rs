@@ -139,7 +139,13 @@ impl Rig {
         Rig::begin(Map::first(CLUSTER, Epoch(1), (1..=count).map(member).collect()), settings)
     }
 
-    /// The same, where each founder has so much memory.
+    /// The same, in a cluster that does not wait for all. From eight machines on it goes round the slow ones.
+    pub fn going_round(count: u16, settings: Settings) -> Rig {
+        let first = Map::first(CLUSTER, Epoch(1), (1..=count).map(member).collect());
+        Rig::begin(Map { waits_for_all: false, ..first }, settings)
+    }
+
+    /// With many shards, where each founder has so much memory.
     pub fn with_many_shards_in(count: u16, settings: Settings, memory_bytes: u64) -> Rig {
         let members = (1..=count).map(|number| Member { memory_bytes, ..member(number) });
         Rig::begin(Map::first(CLUSTER, Epoch(1), members.collect()), settings)

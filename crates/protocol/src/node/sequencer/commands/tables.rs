@@ -202,6 +202,7 @@ mod tests {
             cluster,
             epoch,
             began,
+            waits_for_all: false,
             members: vec![],
             standings: vec![],
             shards: vec![Placement::default()],
