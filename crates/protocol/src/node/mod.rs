@@ -16,6 +16,7 @@ mod context;
 mod delays;
 mod detector;
 mod ending;
+mod inspection;
 mod knocks;
 mod live_clock;
 mod reconfig;
@@ -34,14 +35,12 @@ pub use scan::{Scan, Visited};
 pub use sequencer::would_take_restore;
 
 use crate::Time;
-use crate::map::{Base, Configuration, Map, Member, Opened};
+use crate::map::{Configuration, Map, Member, Opened};
 use crate::model::activity::{Activity, Totals};
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::{DISCARDED, Present, Progress, RESTORING};
 use crate::model::metadata::Metadata;
-use crate::model::rescued::Rescued;
 use crate::model::stop::STOPPING;
-use crate::model::table::Place;
 use crate::wire::message::{
     self, BOOTSTRAPPED_ANEW, Command, REPAIRED, Rejection, Request, Response, SHARDS_ARE_CLOSED,
 };
@@ -241,30 +240,6 @@ impl Node {
     /// Whether it has been waiting for other nodes for longer than a change of map takes.
     pub fn is_held_up(&self) -> bool {
         self.reconfig.is_held_up(self.shared.clock.now)
-    }
-
-    /// For those who audit it: applies to `slot` every edit of `place` that is in its log.
-    pub fn replay_logged(&self, place: Place, slot: &mut [u64]) {
-        self.replica.replay_logged(place, slot);
-    }
-
-    /// For those who audit it: its image of the slot at `place`, if it has one.
-    pub fn image(&self, place: Place) -> Option<Vec<u64>> {
-        self.replica.image(place)
-    }
-
-    /// For those who audit it: whether it follows the shard of `place` with every record, which no map may say yet.
-    pub fn has_complete_copy(&self, place: Place) -> bool {
-        self.replica
-            .inventory()
-            .copies
-            .iter()
-            .any(|it| it.shard == place.shard() && it.base == Base::Complete)
-    }
-
-    /// The records that it knows to have been rescued, for those who audit it.
-    pub fn rescued(&self) -> Option<&Rescued> {
-        self.replica.metadata().map(|metadata| &metadata.rescued)
     }
 
     /// The part of its [`activity`](Self::activity) that costs nothing to ask for.

@@ -6,6 +6,7 @@
 
 mod budget;
 mod epochs;
+mod inspection;
 mod remnants;
 mod spare;
 
@@ -16,7 +17,6 @@ use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::StateId;
 use crate::model::metadata::{Cut, Metadata};
 use crate::model::rescued::Rescued;
-use crate::model::table::Place;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, SPARE_ADDRESS_BYTES, Settings, Shared, purpose};
 use crate::node::recovery::Recovery;
@@ -25,7 +25,6 @@ use crate::node::recovery::handed::Handed;
 use crate::node::recovery::images::Images;
 use crate::node::recovery::log::Log;
 use crate::node::sequencer::Sequencer;
-use crate::wire::edits::apply_runs;
 use crate::wire::layout::control;
 use crate::wire::log::{self, Chunk, LogRequest, LogResponse};
 use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection, Response, Version};
@@ -333,17 +332,6 @@ impl Replica {
                 log.condense(role, floors);
             }
             self.floor = floors.lowest();
-        }
-    }
-
-    /// Applies to `slot` every edit of `place` that is in this node's log, for those who audit it.
-    pub fn replay_logged(&self, place: Place, slot: &mut [u64]) {
-        for chunk in self.membership.iter().flat_map(|membership| membership.log.chunks(place.shard)) {
-            for log::Entry { table, offset, edits, .. } in chunk.entries() {
-                if (table, offset) == (place.table, place.offset) {
-                    apply_runs(&chunk.bytes, edits, place.record_words(), slot);
-                }
-            }
         }
     }
 
