@@ -10,6 +10,7 @@ mod comparison;
 pub mod map;
 pub mod model;
 pub mod node;
+pub mod redo;
 pub mod timing;
 pub mod wire;
 

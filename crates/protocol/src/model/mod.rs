@@ -15,6 +15,7 @@ pub mod lines;
 pub mod listing;
 pub mod metadata;
 pub mod orders;
+pub mod reach;
 pub mod rescued;
 pub mod schema;
 pub mod session_outcome;
