@@ -52,6 +52,10 @@ pub enum Rule {
     C11,
     /// Reads need a lease from every active member, which a salvage without any witness waits out.
     C12,
+    /// A replica's answer is used only if that has applied the state which is read.
+    D2,
+    /// Of five witnesses, a read of the latest state needs the sequencer and two others.
+    E9,
     /// An update commits only on the copies that came behind its winning CASes.
     L1,
     /// Each wave of CASes has a lock word of its own.
@@ -109,7 +113,7 @@ mod sabotage {
         let Ok(names) = std::env::var("FARLINE_WITHOUT") else { return 0 };
         let rules = [
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11,
-            C12, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7, G1, G2, G3, G4,
+            C12, D2, E9, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7, G1, G2, G3, G4,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.
