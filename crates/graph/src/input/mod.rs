@@ -34,6 +34,7 @@ mod foreign;
 mod header;
 mod homes;
 mod imprint;
+mod index;
 pub mod intake;
 pub mod kept;
 mod list;
@@ -137,6 +138,8 @@ pub struct Columns {
 }
 
 impl Columns {
+    const USUAL: Self = Self { ends: [0, 1], weight: Some(2) };
+
     /// The fewest fields that a row can have.
     #[inline]
     fn width(self) -> usize {

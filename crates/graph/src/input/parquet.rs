@@ -79,7 +79,7 @@ fn read_groups(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: 
     }
     let values = |at: usize| Ok(if at < all.len() { first_values(&reader, at) } else { range.clone() });
     let choice = columnar::choose(&with_range, holds_numbers, values, layout)?;
-    let (mut intake, chosen) = Intake::new(rows, name, "Parquet", &titles, choice, all.len())?;
+    let (mut intake, chosen) = Intake::new(rows, name, "Parquet", &titles, choice, all.len(), layout)?;
     if !layout.has_literal_names {
         // Parquet has nulls, so a gap is a word only where Python has made strings of a whole column.
         let ends = [chosen[0], chosen[1]].map(|at| first_values(&reader, at));

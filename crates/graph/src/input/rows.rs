@@ -4,6 +4,7 @@ use anyhow::Result;
 
 use super::doubts::{Doubts, OfFiles, WIDE_ROWS_MAX};
 use super::edge_list::EdgeList;
+use super::index;
 use super::oddities::WideRow;
 use super::parser::Edge;
 
@@ -38,6 +39,7 @@ impl Turns {
 pub struct Rows {
     pub list: EdgeList,
     pub doubts: Doubts,
+    pub index: index::Watch,
     /// For the file that is being read.
     pub turns: Turns,
     /// The rows of the largest matrix, each of which is to be a vertex, and the place of its size line.
@@ -60,6 +62,7 @@ impl Rows {
             });
         }
         counts.count(edge.weight, place);
+        self.index.note(edge.ends, edge.weight);
         self.list.push(edge.ends, edge.weight.unwrap_or(1.0))
     }
 
@@ -70,6 +73,7 @@ impl Rows {
             self.list.push_vertex(name.format(row + 1).as_bytes())?;
         }
         self.list.close_batch()?;
+        self.doubts.rows.index = std::mem::take(&mut self.index).verdict;
         if !self.turns.is_first() {
             self.doubts.files = OfFiles::default();
         }

@@ -299,6 +299,31 @@ fn what_only_values_could_show_is_refused_and_the_option_that_is_named_reads_it(
 }
 
 #[test]
+fn a_first_column_with_no_title_holds_vertices_only_once_some_row_shows_that() {
+    let rows = |source: fn(usize) -> String| {
+        String::from_iter((0..9000).map(|row| format!("{},{},{}\n", source(row), 100 + row % 30, row % 7)))
+    };
+    let indexes: [fn(usize) -> String; 3] =
+        [|row| (1000 + 3 * row).to_string(), |row| (row * 7919 % 9001).to_string(), |row| format!("e{row}")];
+    for text in indexes.map(rows) {
+        for text in [format!("V1,V2,V3\n{text}"), text.split_inclusive('\n').skip(9).take(4).collect(), text]
+        {
+            let message = edges(&text, "").unwrap_err();
+            assert!(message.contains("--columns"), "{message}");
+            assert!(edges(&text, "2,3").is_ok() && edges(&text, "1,2,3").is_ok());
+        }
+    }
+    let gapped = rows(indexes[0]);
+    for text in [
+        format!("{gapped}1000,100,1\n"),
+        format!("{gapped}7,100,0.5\n"),
+        format!("source,target,weight\n{gapped}"),
+    ] {
+        assert!(edges(&text, "").unwrap().contains("1003-101:1"));
+    }
+}
+
+#[test]
 fn a_layout_is_stored_as_earlier_releases_have_it() {
     let stored =
         |header, comments| postcard::to_stdvec(&Layout { header, comments, ..Layout::default() }).unwrap();
