@@ -207,6 +207,17 @@ pub const PUTTING_BACK_TIME: Duration = LOOKOUT_INTERVAL.saturating_add(Duration
 /// A store that is out of reach for less may only have been electing a leader.
 pub const LONG_STORE_OUTAGE: Duration = Duration::from_secs(3);
 
+// Receipts.
+
+/// P6: the least time between two receipts.
+pub const RECEIPT_INTERVAL: Duration = Duration::from_millis(200);
+/// P8: while `durable` is stuck, the floor follows the changes at this distance,
+pub const FLOOR_LAG: Duration = Duration::from_secs(60);
+/// and rises so many times in that span.
+pub const FLOOR_STEPS: u32 = 12;
+/// P4: `status` names a disk that is further behind.
+pub const DISK_LAG_MAX: Duration = Duration::from_secs(5);
+
 // The budgets.
 
 /// Promise 5: no operation waits longer during a failover.

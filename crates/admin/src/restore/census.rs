@@ -186,6 +186,7 @@ pub fn probe(map: (u64, Epoch)) -> Request {
         needs_other_judges: false,
         spread_us: 0,
         floors: None,
+        tidings: None,
         obstacle: None,
         stall: None,
         store_trouble: None,

@@ -40,6 +40,7 @@ impl Wire {
             needs_other_judges: false,
             spread_us: 0,
             floors: None,
+            tidings: None,
             obstacle: None,
             stall: None,
             store_trouble: None,

@@ -7,6 +7,7 @@ use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, JobId, Order
 use crate::model::job::{Present, ScanCommand, StateId};
 use crate::model::limits::{COMBINER_ID, FIRST_TABLE};
 use crate::model::orders::RecentOrders;
+use crate::model::receipt::{Issue, Receipt};
 use crate::model::rescued::{Rescued, SlotId};
 use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
 use crate::model::slot::Ring;
@@ -133,6 +134,8 @@ pub enum Event {
     UnchangedSince(CutNumber),
     /// The epochs have come to this era, and the writers' incarnations go on from this one. It is a cut's first event.
     Leap(u32, Incarnation),
+    /// P6: the cut carries a receipt for the disks. It changes no record, and nobody needs to wait for it.
+    Receipt(Box<Issue>),
 }
 
 impl Event {
@@ -235,6 +238,8 @@ pub struct Metadata {
     pub rescued: Rescued,
     /// While there is one, no writer joins and no table changes.
     pub stop: Option<Stop>,
+    /// The last receipt, if the nodes keep a redo log.
+    pub receipt: Option<Arc<Receipt>>,
 }
 
 impl Metadata {
@@ -259,6 +264,7 @@ impl Metadata {
             orders: RecentOrders::default(),
             rescued: Rescued::default(),
             stop: None,
+            receipt: None,
         }
     }
 
@@ -452,6 +458,9 @@ impl Metadata {
                     .and_modify(|(_, it)| it.rulings.retain(|kept| kept.batch > batch));
             }
             Event::Scan(command) => self.last_scan = Some(command.job),
+            Event::Receipt(issue) => {
+                self.receipt = Some(issue.receipt(self.receipt.as_deref(), self.cut).into())
+            }
             Event::Stop(stop) => self.stop = *stop,
             Event::Ordered(order) => self.orders.insert(self.cut.next(), *order),
         }

@@ -419,6 +419,7 @@ impl Node {
                 }
             },
             Request::Probe(probe) => Response::Status(self.reconfig.probed(shared, replica, probe)),
+            Request::Receipt(..) => Response::NotNow("the node keeps no redo log".into()),
             Request::Unreachable(members) => {
                 self.reconfig.complained_of(shared, members);
                 Response::Done

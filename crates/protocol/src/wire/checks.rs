@@ -205,6 +205,7 @@ impl Metadata {
                 is_first && self.leap_to(era).as_ref() == Some(event)
             }
             Event::UnchangedSince(cut) => cut <= self.cut,
+            Event::Receipt(ref issue) => issue.can_follow(self.receipt.as_deref(), self.cut),
             Event::Restoring(..)
             | Event::Decided(..)
             | Event::Forget(_)

@@ -8,10 +8,12 @@ use crate::model::ids::{
 };
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
+use crate::model::receipt::Receipt;
 use crate::model::rescued::{Edition, Page, Rescued, SlotId};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
+use crate::wire::disks::{Synced, Tidings};
 use crate::wire::imaging::{Batches, ImageQuestion};
 use crate::wire::log::{Image, LogRequest, LogResponse};
 use crate::wire::passing::Call;
@@ -181,6 +183,8 @@ pub enum Request {
     Bundle(Vec<Call>),
     /// From the sequencer to the head of a branch: have these members apply this cut.
     Spread(CutMessage, Vec<MemberIndex>),
+    /// From the sequencer of this cluster: give this receipt to the disk. An active member has it from a cut.
+    Receipt(u64, Arc<Receipt>),
 }
 
 impl From<Call> for Request {
@@ -482,6 +486,8 @@ pub struct Probe {
     pub spread_us: u32,
     /// From the sequencer: how much of the log can go.
     pub floors: Option<Floors>,
+    /// From the sequencer: how far the disks have come. It asks what this node's has synced.
+    pub tidings: Option<Tidings>,
     /// Why no map can follow, if none can.
     pub obstacle: Option<String>,
     /// Why no update can commit, if the monitor knows that none can.
@@ -503,6 +509,8 @@ pub struct Status {
     pub sealed: Epoch,
     /// What it has under that map.
     pub inventory: Inventory,
+    /// What its disk has, if it keeps a redo log.
+    pub synced: Option<Synced>,
     /// Whether it has the metadata with which that map's epoch began, or a later one.
     pub has_metadata: bool,
     /// How much of its budget for the log is used, in hundredths.

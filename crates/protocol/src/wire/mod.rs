@@ -1,6 +1,7 @@
 //! What passes between processes: messages, and the layouts of registered memory.
 
 pub mod directions;
+pub mod disks;
 pub mod forwarding;
 pub mod layout;
 pub mod log;

@@ -26,6 +26,7 @@ impl Reconfiguration {
             map: replica.map().map(|map| (map.cluster, map.epoch)),
             sealed: replica.sealed,
             inventory: replica.inventory(),
+            synced: None,
             has_metadata: replica.has_metadata(),
             log_percent: replica.log_percent(),
             is_full: replica.is_full(),

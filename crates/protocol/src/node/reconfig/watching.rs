@@ -95,6 +95,7 @@ impl Reconfiguration {
                 needs_other_judges: detector.needs_other_judges(shared),
                 spread_us: detector.spread().as_micros() as u32,
                 floors,
+                tidings: None,
                 obstacle: self.obstacle.clone(),
                 stall,
                 store_trouble: self.custody.trouble.clone(),

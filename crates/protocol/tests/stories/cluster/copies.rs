@@ -60,6 +60,7 @@ fn a_follower_whose_log_is_gone_copies_again_but_never_while_it_is_sealed() {
                 needs_other_judges: false,
                 spread_us: 0,
                 floors,
+                tidings: None,
                 obstacle: None,
                 stall: None,
                 store_trouble: None,

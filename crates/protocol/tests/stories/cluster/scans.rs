@@ -39,6 +39,7 @@ fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
         needs_other_judges: false,
         spread_us: 0,
         floors,
+        tidings: None,
         obstacle: None,
         stall: None,
         store_trouble: None,

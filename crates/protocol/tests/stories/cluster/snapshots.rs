@@ -87,6 +87,7 @@ fn a_pinned_snapshot_is_not_read_from_a_replica_that_was_copied_since() {
                 needs_other_judges: false,
                 spread_us: 0,
                 floors,
+                tidings: None,
                 obstacle: None,
                 stall: None,
                 store_trouble: None,

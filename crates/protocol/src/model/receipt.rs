@@ -1,0 +1,152 @@
+//! Receipts, by which the disks alone prove how far a cluster had come (P6 and P7 of `docs/design/redo-log.md`).
+//!
+//! A cut carries an [`Issue`], which says only how the next receipt differs from the last. The metadata has the whole.
+
+use crate::model::history::History;
+use crate::model::ids::{CutNumber, Epoch};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+/// P1: a data directory, for as long as it has its label. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
+
+/// A disk in a roll, with the place where an operator would look for it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Enrolled {
+    /// The disk.
+    pub disk: DiskId,
+    /// The address of the member that had it.
+    pub address: SocketAddr,
+    /// That member's machine.
+    pub machine: String,
+}
+
+/// The disks of a cluster's members at one time, by rising id.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Enrolled>", into = "Vec<Enrolled>")]
+pub struct Roll(Arc<[Enrolled]>);
+
+impl From<Vec<Enrolled>> for Roll {
+    /// A member that has ended stays in the map for a while, beside the process that has its disk now.
+    fn from(mut disks: Vec<Enrolled>) -> Roll {
+        disks.sort_unstable();
+        disks.dedup_by_key(|it| it.disk);
+        Roll(disks.into())
+    }
+}
+
+impl From<Roll> for Vec<Enrolled> {
+    fn from(roll: Roll) -> Vec<Enrolled> {
+        roll.0.to_vec()
+    }
+}
+
+impl Roll {
+    /// Its disks.
+    pub fn disks(&self) -> &[Enrolled] {
+        &self.0
+    }
+
+    /// Whether more than half of its disks are such.
+    pub fn has_majority(&self, is_such: impl Fn(DiskId) -> bool) -> bool {
+        2 * self.0.iter().filter(|it| is_such(it.disk)).count() > self.0.len()
+    }
+}
+
+/// Orders the receipts of one cluster: by history, and then as they were made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReceiptNumber {
+    /// The history that it was made in.
+    pub history: History,
+    /// The epoch. A salvage may undo a cut that has yet to close, and give its number to another.
+    pub epoch: Epoch,
+    /// The cut that carried it.
+    pub carrier: CutNumber,
+}
+
+/// P8: the cuts that a recovery may have to go back to, by some receipt or any later one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// A cut that was covered, unless none has been yet.
+    pub cut: Option<CutNumber>,
+    /// Later receipts name the same cut, or one from this on.
+    pub floor: CutNumber,
+}
+
+impl Claim {
+    /// Whether a later receipt may claim this.
+    pub fn may_become(self, next: Claim) -> bool {
+        next.floor >= self.floor.max(next.cut.unwrap_or_default())
+            && (next.cut == self.cut || next.cut >= Some(self.floor))
+    }
+}
+
+/// What a recovery goes by.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The cluster's first number.
+    pub origin: u64,
+    /// Its place among that cluster's receipts.
+    pub number: ReceiptNumber,
+    /// Its cut and its floor.
+    pub claim: Claim,
+    /// Each earlier history, oldest first, with its last cut that was kept.
+    pub earlier: Vec<(History, CutNumber)>,
+    /// The members' disks.
+    pub roll: Roll,
+    /// The roll of the last receipt that was known to be in force, or else of the first.
+    pub former: Roll,
+}
+
+impl Receipt {
+    /// Whether a majority of each of its rolls are such disks. P7 asks that of those which have synced it, and P12 of
+    /// those which a recovery finds.
+    pub fn has_majorities(&self, is_such: impl Fn(DiskId) -> bool) -> bool {
+        self.roll.has_majority(&is_such) && self.former.has_majority(&is_such)
+    }
+}
+
+/// How a receipt differs from the one before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issue {
+    /// The cluster, history and epoch of the sequencer's map.
+    pub map: (u64, History, Epoch),
+    /// Its cut and its floor.
+    pub claim: Claim,
+    /// Its roll, if that is new.
+    pub roll: Option<Roll>,
+    /// Whether the receipt before is known to be in force.
+    pub is_last_in_force: bool,
+}
+
+impl Issue {
+    /// Whether a sequencer could have made it after the `last` receipt, once it had applied the cut `applied`.
+    pub(crate) fn can_follow(&self, last: Option<&Receipt>, applied: CutNumber) -> bool {
+        self.claim.floor <= applied
+            && last.map_or(Claim::default(), |last| last.claim).may_become(self.claim)
+            && self.roll.as_ref().map_or(last.is_some(), |roll| !roll.disks().is_empty())
+    }
+
+    /// The receipt that it makes of the `last`, in the cut after `applied`.
+    pub(crate) fn receipt(&self, last: Option<&Receipt>, applied: CutNumber) -> Receipt {
+        let ((cluster, history, epoch), claim) = (self.map, self.claim);
+        let number = ReceiptNumber { history, epoch, carrier: applied.next() };
+        let roll = self.roll.clone().or(last.map(|last| last.roll.clone())).unwrap_or_default();
+        let Some(last) = last else {
+            return Receipt {
+                origin: cluster,
+                number,
+                claim,
+                earlier: Vec::new(),
+                former: roll.clone(),
+                roll,
+            };
+        };
+        let ended = (last.number.history != history).then_some((last.number.history, applied));
+        let earlier = last.earlier.iter().copied().chain(ended).collect();
+        let former = if self.is_last_in_force { &last.roll } else { &last.former }.clone();
+        Receipt { origin: last.origin, number, claim, earlier, roll, former }
+    }
+}
