@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use farline::{Client, Completion, Counters, Outcome, Records, StageTimes};
+use farline::{Client, Completion, Counters, Options, Outcome, Records, StageTimes};
 use farline_verbs::prefetch_all;
 use signal_hook::consts::SIGCONT;
 
@@ -22,7 +22,7 @@ use crate::tables::{self, Receipts};
 use crate::tally::{Count, Second, Stall, Tally, Violation};
 use crate::tickets;
 use crate::trace::TENTH_NS;
-use crate::worker::{Assignment, Schedule};
+use crate::worker::{Assignment, DRAIN_NS, Schedule};
 
 /// Which waits an operation's wait is counted among.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,7 +31,8 @@ pub enum Kind {
     Read,
     /// A large read, of this many records.
     SetRead(u64),
-    ProbeUpdate,
+    /// A probe's update. Beside blocking calls also its read, whose answer lies untaken until a call is over.
+    Probe,
 }
 
 pub enum Answer {
@@ -68,6 +69,10 @@ pub struct Driver<'run> {
     worker: usize,
     log: IntentLog,
     held: Held,
+    /// The operations whose tags are below `called_tags` are made in blocking calls. They wait here, and then how they ended.
+    called: Held,
+    called_tags: usize,
+    returned: VecDeque<Completion>,
     /// By tag.
     flights: Vec<Option<Flight>>,
     in_flight: usize,
@@ -116,6 +121,9 @@ impl<'run> Driver<'run> {
             plant: settings.plant.filter(|_| assignment.worker == 0),
             planted: None,
             held: Held::default(),
+            called: Held::default(),
+            called_tags: if settings.calls { settings.window } else { 0 },
+            returned: VecDeque::new(),
             counters_taken: client.counters(),
             cpu_taken_ns: 0,
             stages_taken: client.stage_times(),
@@ -145,7 +153,7 @@ impl<'run> Driver<'run> {
 
     #[inline]
     pub fn read(&mut self, tag: usize, kind: Kind, due_ns: u64, ids: impl Iterator<Item = u64>) {
-        self.held.read(tag as u64, ids);
+        self.held_with(tag).read(tag as u64, ids);
         self.take_off(tag, Flight { kind, due_ns, ticket: Ticket::default() });
     }
 
@@ -160,9 +168,20 @@ impl<'run> Driver<'run> {
         let ticket = self.log.enter(self.dataset.keys.effect(change))?;
         let (receipt, copies) = (self.receipts.id(self.worker, ticket.page), self.copies_to_send(tag, kind));
         let update = HeldUpdate { tag: tag as u64, receipt, bit: ticket.bit(), copies };
-        self.held.update(self.with_planted_limit(change), update);
+        let change = self.with_planted_limit(change);
+        self.held_with(tag).update(change, update);
         self.take_off(tag, Flight { kind, due_ns, ticket });
         Ok(())
+    }
+
+    #[inline]
+    fn held_with(&mut self, tag: usize) -> &mut Held {
+        if tag < self.called_tags { &mut self.called } else { &mut self.held }
+    }
+
+    /// Whether the next poll will make a blocking call of updates.
+    pub fn will_call_updates(&self) -> bool {
+        self.called.has_updates()
     }
 
     fn take_off(&mut self, tag: usize, flight: Flight) {
@@ -170,12 +189,16 @@ impl<'run> Driver<'run> {
         self.in_flight += 1;
     }
 
-    /// Sends what is queued, and waits for an answer or until `until_ns`.
+    /// Sends what is queued, and waits for an answer or until `until_ns`. A blocking call is always waited out.
     pub fn poll(&mut self, until_ns: u64) -> Result<()> {
         self.log.save()?;
         self.held.submit(&mut self.client, &self.records, &self.receipts)?;
         self.enter_brought();
-        self.client.poll(Duration::from_nanos(until_ns.saturating_sub(clock::now_ns())));
+        if self.called.is_empty() {
+            self.client.poll(Duration::from_nanos(until_ns.saturating_sub(clock::now_ns())));
+        } else {
+            self.call()?;
+        }
         self.now_ns = clock::now_ns();
         if self.continued.swap(false, Ordering::Relaxed) {
             self.continued_ns = clock::now_ns();
@@ -188,11 +211,19 @@ impl<'run> Driver<'run> {
         Ok(())
     }
 
+    /// A call that gets nowhere must end in time for its wait to be reported.
+    fn call(&mut self) -> Result<()> {
+        let left_ns = (self.schedule.end_ns + DRAIN_NS).saturating_sub(clock::now_ns());
+        self.client.set_timeout(Options::default().timeout.min(Duration::from_nanos(left_ns)));
+        Ok(self.called.call(&mut self.client, &self.records, &self.receipts, &mut self.returned)?)
+    }
+
     /// Takes up to so many completions, and returns their tags. What is kept by tag has left the cache since, so it is
     /// best asked for all at once.
     #[inline]
     pub fn take_completions(&mut self, most: usize) -> impl Iterator<Item = usize> {
-        self.completions.extend(std::iter::from_fn(|| self.client.next_completion()).take(most));
+        let next = || self.returned.pop_front().or_else(|| self.client.next_completion());
+        self.completions.extend(std::iter::from_fn(next).take(most));
         self.completions.iter().map(tag_of).inspect(|&tag| prefetch_all(&self.flights[tag..=tag]))
     }
 
@@ -210,7 +241,7 @@ impl<'run> Driver<'run> {
             }
             Completion::Update { result: Ok(outcome), .. } => {
                 self.log.answer(flight.ticket, outcome == Outcome::Committed);
-                if let Some(value) = self.held.take_fetched(tag) {
+                if let Some(value) = self.held_with(tag).take_fetched(tag) {
                     let is_planted = self.plant.take_if(|plant| *plant == Plant::RepeatedTicket).is_some();
                     tickets::take(&mut self.tally, value - u64::from(is_planted));
                 }
@@ -251,14 +282,14 @@ impl<'run> Driver<'run> {
         if due_ns > self.continued_ns {
             let longest_ns = match kind {
                 Kind::Read | Kind::SetRead(_) => &mut brought.longest_read_ns,
-                Kind::Move | Kind::ProbeUpdate => &mut brought.longest_update_ns,
+                Kind::Move | Kind::Probe => &mut brought.longest_update_ns,
             };
             *longest_ns = wait_ns.max(*longest_ns);
         }
         let waits = match kind {
             Kind::Move => &mut tally.move_waits,
             Kind::Read => &mut tally.read_waits,
-            Kind::ProbeUpdate => &mut tally.probe_waits,
+            Kind::Probe => &mut tally.probe_waits,
             Kind::SetRead(size) => {
                 let waits = tally.set_waits.entry(size).or_default();
                 waits.record(wait_ns, operations);

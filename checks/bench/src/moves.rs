@@ -72,7 +72,7 @@ impl Moves {
         });
         Self {
             workload: settings.workload,
-            reserves: !settings.unreserved,
+            reserves: !settings.unreserved && !settings.calls,
             random,
             visits: vec![Visit::default(); settings.window],
             targets: vec![None; if settings.workload == Workload::Bounded { settings.window } else { 0 }],
@@ -91,6 +91,10 @@ impl Moves {
     /// Starts all that is due and has room.
     pub fn start_due(&mut self, driver: &mut Driver) -> Result<()> {
         driver.record_moves(std::mem::take(&mut self.committed));
+        // Visits that found nothing to move wait for the others, so that reads and moves take turns.
+        if driver.will_call_updates() {
+            return Ok(());
+        }
         // Operations end in about the order that they start, so all that is kept by tag is then met in order.
         self.free_tags.sort();
         while let Some(&tag) = self.free_tags.last().filter(|_| driver.is_running()) {

@@ -46,6 +46,8 @@ struct Lane {
 pub struct Probes {
     lanes: Vec<Lane>,
     first_tag: usize,
+    /// That of the small reads.
+    read_kind: Kind,
     groups: usize,
     worker: usize,
     /// The least that this worker's beacon can hold, given what was acknowledged.
@@ -66,6 +68,7 @@ impl Probes {
         Self {
             lanes: tasks.into_iter().map(lane).collect(),
             first_tag: settings.window,
+            read_kind: if settings.calls { Kind::Probe } else { Kind::Read },
             groups: settings.all_workers(),
             worker: *worker,
             beacon_balance: FIRST_BALANCE,
@@ -90,23 +93,16 @@ impl Probes {
             };
             let now_ns = driver.now_ns;
             match &mut lane.task {
-                Task::StirGroup => {
-                    driver.update(tag, Kind::ProbeUpdate, now_ns, stir(group, 0, GROUP_SIZE))?
-                }
+                Task::StirGroup => driver.update(tag, Kind::Probe, now_ns, stir(group, 0, GROUP_SIZE))?,
                 &mut Task::StirVertices(size) => {
                     let first = if size > 10 { size / 10 } else { 0 };
-                    driver.update(
-                        tag,
-                        Kind::ProbeUpdate,
-                        now_ns,
-                        stir(ClosedSet::Vertices(size), first, size),
-                    )?;
+                    driver.update(tag, Kind::Probe, now_ns, stir(ClosedSet::Vertices(size), first, size))?;
                 }
                 Task::Sum(set) => {
                     let (kind, due_ns) = match *set {
                         ClosedSet::Group(_) => {
                             *set = group;
-                            (Kind::Read, now_ns)
+                            (self.read_kind, now_ns)
                         }
                         ClosedSet::Vertices(size) => (Kind::SetRead(size), lane.due_ns),
                     };
@@ -115,12 +111,12 @@ impl Probes {
                 Task::RaiseBeacon => {
                     let to = dataset.beacon(self.worker);
                     let change = Change::Transfer { from: to + 1, to, amount: 1, guarded: false };
-                    driver.update(tag, Kind::ProbeUpdate, now_ns, change)?;
+                    driver.update(tag, Kind::Probe, now_ns, change)?;
                 }
                 Task::Confirm(heard) => {
                     *heard = self.grapevine.hear();
                     let Some(heard) = heard else { continue };
-                    driver.read(tag, Kind::Read, now_ns, std::iter::once(dataset.beacon(heard.worker)));
+                    driver.read(tag, self.read_kind, now_ns, std::iter::once(dataset.beacon(heard.worker)));
                 }
             }
             lane.busy = true;

@@ -21,6 +21,7 @@ pub struct Report {
     workers: usize,
     parts: usize,
     window: usize,
+    call: Option<usize>,
     seconds: f64,
     rate: Option<u64>,
 
@@ -137,6 +138,7 @@ impl Report {
             workers: settings.all_workers(),
             parts: settings.parts,
             window: settings.window,
+            call: settings.calls.then_some(settings.window),
             seconds,
             rate: settings.rate,
             moves_per_s: per_second(Count::Moves),

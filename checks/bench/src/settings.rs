@@ -78,6 +78,8 @@ pub struct Settings {
     pub parts: usize,
     /// How many visits or transfers each worker may have in flight.
     pub window: usize,
+    /// Whether it reads for a whole window in one blocking call, and then makes the moves in another.
+    pub calls: bool,
     /// Whether a move takes its lock only after its read.
     pub unreserved: bool,
     /// How long the load runs before it is measured.
@@ -102,12 +104,13 @@ impl Settings {
         ensure!((1..=1024).contains(&self.workers), "--workers must be between 1 and 1024");
         ensure!((1..=1024).contains(&self.parts), "--parts must be between 1 and 1024");
         ensure!(part < self.parts, "--part counts from 0, so it must be less than --parts");
-        ensure!((1..=1 << 16).contains(&self.window), "--window must be between 1 and 65536");
+        let option = if self.calls { "--call" } else { "--window" };
+        ensure!((1..=1 << 16).contains(&self.window), "{option} must be between 1 and 65536");
         ensure!(!self.duration.is_zero(), "--seconds must be more than 0");
         ensure!(self.rate != Some(0), "--rate must be more than 0");
         ensure!(
             self.workload != Workload::Lone || (self.all_workers(), self.window) == (1, 1),
-            "`lone` is one worker with one operation in flight: leave out --workers, --window and --parts"
+            "`lone` is one worker with one operation in flight: leave out --workers, {option} and --parts"
         );
         Ok(())
     }

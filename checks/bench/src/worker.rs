@@ -90,6 +90,8 @@ fn work(parent: &mut Parent<Order, WorkerReport>, assignment: &Assignment) -> Re
         .is_none()
         .then(|| Moves::new(settings, &dataset, *worker, schedule.start_ns, random));
 
+    // All that a blocking call has returned is taken before the next is made.
+    let bursts_per_poll = if settings.calls { usize::MAX } else { ANSWERS_PER_POLL / ANSWERS_PER_BURST };
     let mut report_ns = driver.now_ns;
     loop {
         if let Some(moves) = &mut moves {
@@ -110,7 +112,7 @@ fn work(parent: &mut Parent<Order, WorkerReport>, assignment: &Assignment) -> Re
         }
 
         driver.poll(driver.now_ns + POLL_MAX_NS)?;
-        for _ in 0..ANSWERS_PER_POLL / ANSWERS_PER_BURST {
+        for _ in 0..bursts_per_poll {
             for tag in driver.take_completions(ANSWERS_PER_BURST) {
                 moves.iter().for_each(|moves| moves.prefetch(tag));
             }

@@ -39,6 +39,11 @@ pub struct Arguments {
     /// How many moves, with their reads, each worker may have in flight [default: up to 2800]
     #[arg(long)]
     window: Option<usize>,
+    // It shows what a program gets that makes one large call at a time, and so waits for the last row of each. It is unset
+    // because a worker that keeps a window full is faster (journal/large-calls.md). Give it to size such a program.
+    /// Read for this many moves in one blocking call, and then make them in another
+    #[arg(long, conflicts_with = "window", value_name = "MOVES")]
+    call: Option<usize>,
     // It shows what a program gets that does not call `reserve`: a move then takes a round trip longer. It is off because
     // a program that reads in order to update should reserve (journal/locks.md).
     /// Take a move's lock only after its read, and not beside it.
@@ -92,7 +97,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         workers,
         parts,
         unreserved: arguments.unreserved,
-        window: arguments.window.unwrap_or(workload.default_window(records_per_worker)),
+        window: arguments.call.or(arguments.window).unwrap_or(workload.default_window(records_per_worker)),
+        calls: arguments.call.is_some(),
         warm_up: arguments.warm_up,
         duration: arguments.seconds,
         rate: arguments.rate,

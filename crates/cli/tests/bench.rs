@@ -17,6 +17,7 @@ use serde_json::Value;
 
 /// Small and gentle, so that even a busy machine makes many moves.
 const SMALL: &str = "--records 20000 --workers 2 --window 16 --warm-up 0.2";
+const SMALL_CALLS: &str = "--records 20000 --workers 2 --call 64 --warm-up 0.2";
 
 fn farline() -> Command {
     let mut command = Command::new(FARLINE);
@@ -49,7 +50,11 @@ impl Cluster {
 }
 
 fn run_clean(workload: &str) -> Value {
-    let report = bench(&format!("{workload} {SMALL} --seconds 2")).finish_clean();
+    run_clean_with(workload, SMALL)
+}
+
+fn run_clean_with(workload: &str, options: &str) -> Value {
+    let report = bench(&format!("{workload} {options} --seconds 2")).finish_clean();
     let positive = "moves_per_s reads_per_s move_p50_ms move_p99_ms move_max_ms read_p99_ms read_max_ms \
         longest_stall_ms cpu_cores wire_bytes_per_move closed_sets_checked acknowledgements_checked";
     for field in positive.split_whitespace() {
@@ -166,6 +171,58 @@ fn an_exceeded_limit_is_caught_by_reads_and_by_the_audit() {
 #[test]
 fn a_refusal_of_the_last_place_is_caught() {
     assert_eq!(planted("bounded", "early-refusal"), ["needless_refusal"]);
+}
+
+#[test]
+fn every_workload_runs_in_blocking_calls() {
+    for workload in ["moves", "hot-total", "contended", "big-reads"] {
+        assert_eq!(run_clean_with(workload, SMALL_CALLS)["call"], 64);
+    }
+    assert!(number(&run_clean_with("bounded", SMALL_CALLS), "refusals_checked") > 0.0);
+}
+
+#[test]
+fn a_call_is_full_and_is_answered_as_one() {
+    let report = bench("tickets --records 1000 --workers 1 --call 997 --seconds 2").finish_clean();
+    let tenths = report["trace"]["moves_by_tenth"].as_array().unwrap();
+    assert!(number(&report, "moves_per_s") > 0.0 && number(&report, "tickets_checked") > 0.0);
+    assert!(tenths.iter().all(|moves| moves.as_u64().unwrap() % 997 == 0), "{tenths:?}");
+}
+
+#[test]
+fn blocking_calls_keep_every_check() {
+    for (workload, fault, finding) in [
+        ("moves", "torn-record", "torn_record"),
+        ("moves", "mixed-set", "mixed_set"),
+        ("moves", "stale-read", "stale_read"),
+        ("moves", "lost-update", "wrong_fingerprint"),
+        ("moves", "doubled-update", "wrong_totals"),
+        ("bounded", "ignored-limit", "read_over_limit"),
+        ("bounded", "early-refusal", "needless_refusal"),
+        ("tickets", "repeated-ticket", "wrong_ticket"),
+    ] {
+        let findings =
+            bench(&format!("{workload} {SMALL_CALLS} --seconds 2 --plant {fault}")).finish_caught();
+        assert!(findings.contains(&finding.to_owned()), "{fault}: {findings:?}");
+    }
+}
+
+#[test]
+fn a_call_of_no_moves_or_beside_a_window_is_refused() {
+    for arguments in ["moves --call 0", "moves --call 65537", "moves --call 8 --window 8", "lone --call 8"] {
+        let (succeeded, _, errors) = bench(arguments).finish();
+        assert!(!succeeded && errors.contains("--call"), "{arguments}: {errors}");
+    }
+}
+
+#[test]
+fn a_worker_that_is_killed_in_a_blocking_call_is_audited() {
+    let mut run = bench(&format!("uniform {SMALL_CALLS} --seconds 3"));
+    run.await_measuring();
+    let killed = run.workers()[0];
+    let in_doubt = catch_with_updates_in_flight(killed);
+    signal(killed, Signal::KILL);
+    assert!(number(&run.finish_clean(), "updates_in_doubt") >= in_doubt.into());
 }
 
 /// Leaves a worker stopped at a moment when it has updates in flight, and returns how many. At other
