@@ -38,6 +38,9 @@ pub const HICCUPING_SEEDS: Range<u64> = 10_000_000_000..11_000_000_000;
 /// The seeds whose clusters have 8 to 16 machines, and may shrink below that. Most faults spoil posts, drain nodes, or
 /// strike at one step of a change of map.
 pub const SIZEABLE_SEEDS: Range<u64> = 20_000_000_000..21_000_000_000;
+/// The seeds whose clusters have 8 to 16 machines, of which some lag by 50 ms to over a second. Crashes strike those that have
+/// what the laggards lack, and the faults of the earlier ranges strike too.
+pub const LAGGING_SEEDS: Range<u64> = 22_000_000_000..23_000_000_000;
 /// From so many machines on, a cluster could go round a slow one (journal/going-round.md).
 pub const SIZEABLE_MIN: usize = 8;
 
@@ -153,11 +156,17 @@ impl Plan {
         } else if CRASHING_SEEDS.contains(&seed) {
             // Somebody must be left after three or four crashes.
             (plan.nodes, plan.spree) = ((0..dice.u8(5..=8)).map(Machine::numbered).collect(), plan.spree * 3);
-        } else if SIZEABLE_SEEDS.contains(&seed) {
+        } else if SIZEABLE_SEEDS.contains(&seed) || LAGGING_SEEDS.contains(&seed) {
             let machines = if dice.bool() { dice.u8(8..=9) } else { dice.u8(8..=16) };
             plan.nodes = (0..machines).map(Machine::numbered).collect();
             (plan.nodes_max, plan.spree) = (machines + 4, plan.spree * 2);
             plan.goes_round = true;
+            if LAGGING_SEEDS.contains(&seed) {
+                // A third of them must be able to lag when some have gone, and updates must be under way throughout.
+                plan.nodes.extend((machines..dice.u8(8..=12)).map(Machine::numbered));
+                (plan.nodes_max, plan.spree) = (plan.nodes.len() as u8 + 4, plan.spree * 2);
+                plan.tuning.log_bytes = dice.pick(&[None, None, None, Some(32 << 10)]);
+            }
         } else if has_hiccups(seed) {
             // Updates must be under way throughout a stall.
             plan.nodes = (0..dice.pick(&[5, 5, 6, 7, 8, 9, 10, 12])).map(Machine).collect();

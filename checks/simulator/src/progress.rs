@@ -46,6 +46,8 @@ pub struct Watch {
     pub last_changed: Option<ShardId>,
     /// How many updates have been acknowledged that changed a shard with a spare.
     pub updates_on_spares: u64,
+    /// How many changes have been acknowledged before three machines had them in a whole record.
+    pub unsettled_changes: u64,
     /// Whether links have failed since it was last settled, which may get a healthy node dropped.
     pub links_failed: bool,
     /// The latest map, by its place among all, in or after which an update is known to have committed.

@@ -1,7 +1,7 @@
 //! All the processes of a run, and the loop that gives each its turn.
 
 use super::Violation;
-use super::audit::{GivenUp, Store};
+use super::audit::{Cuts, GivenUp, Store, Unsettled};
 use super::config_store::ConfigStore;
 use super::diary::{Detail, Diary};
 use super::dice::Dice;
@@ -47,6 +47,8 @@ pub struct World {
     /// Every region in which a node has held a table.
     pub stores: Vec<Store>,
     pub given_up: Vec<GivenUp>,
+    pub cuts: Cuts,
+    pub unsettled: Vec<Unsettled>,
     /// Every map that has opened, and when.
     pub maps: Vec<(Time, Arc<Map>)>,
     /// Every address that a node has had, by the number that the script gives it.
@@ -86,6 +88,8 @@ impl World {
             lives: Vec::new(),
             stores: Vec::new(),
             given_up: Vec::new(),
+            cuts: Cuts::default(),
+            unsettled: Vec::new(),
             maps: Vec::new(),
             addresses: Vec::new(),
             history: History::default(),
@@ -202,12 +206,14 @@ impl World {
                     self.start_sprees(3);
                     self.audit_succession(&before)?;
                     self.audit_drops(&before)?;
+                    self.audit_unsettled(|_| true)?;
                 }
             }
             Event::Heal(remedy) => self.heal(remedy),
             Event::Hiccup(hiccup) => self.hiccup(hiccup),
             Event::Patrol => {
                 self.look_out();
+                self.audit_unsettled(|_| true)?;
                 self.patrol()?
             }
         }
@@ -225,6 +231,7 @@ impl World {
             self.watch.reconsider();
         } else {
             self.note_whether_serving(id);
+            self.audit_cuts(id)?;
         }
         Ok(())
     }

@@ -2,9 +2,10 @@
 
 mod sources;
 
-use farline_simulator::{Detail, SIZEABLE_SEEDS, Script, Summary, run, sweep};
+use farline_simulator::{Detail, LAGGING_SEEDS, SIZEABLE_SEEDS, Script, Summary, run, sweep};
 
 const FIXED_SEEDS: usize = 200;
+const FIXED_LAGGING_SEEDS: usize = 120;
 const NEW_SEEDS: usize = 40;
 
 /// The fixed seeds must make each of these happen several times, or their passing would say little.
@@ -31,21 +32,39 @@ const MUST_HAPPEN: [&str; 20] = [
     "map: all the machines come to eight",
 ];
 
-fn require_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Summary {
+fn require_all_pass(scripts: impl Iterator<Item = Script> + Send) -> Summary {
     let cores = std::thread::available_parallelism().map_or(2, usize::from);
-    let summary = sweep(seeds, cores, 5, |seed| run(&Script::draw(seed), Detail::Quiet));
+    let summary = sweep(scripts, cores, 5, |script| run(&script, Detail::Quiet));
     assert!(summary.violations.is_empty(), "{summary}\nReplay with: farline-simulate SEED --show operations");
     summary
 }
 
-#[test]
-fn fixed_seeds_of_8_to_16_machines_keep_every_promise_and_meet_every_fault() {
-    let summary = require_all_pass(SIZEABLE_SEEDS.take(FIXED_SEEDS));
-    let rare = Vec::from_iter(MUST_HAPPEN.iter().filter(|&&what| summary.counts.get(what) < Some(&2)));
+fn require_several_times(summary: &Summary, things: &[&str]) {
+    let rare = Vec::from_iter(things.iter().filter(|&&what| summary.counts.get(what) < Some(&2)));
     assert!(rare.is_empty(), "{summary}\nThese hardly happened: {rare:#?}");
 }
 
 #[test]
+fn fixed_seeds_of_8_to_16_machines_keep_every_promise_and_meet_every_fault() {
+    let summary = require_all_pass(SIZEABLE_SEEDS.take(FIXED_SEEDS).map(Script::draw));
+    require_several_times(&summary, &MUST_HAPPEN);
+}
+
+/// Replay these with `--wait-for-all`.
+#[test]
+fn the_same_seeds_keep_every_promise_in_clusters_that_wait_for_all() {
+    let seeds = SIZEABLE_SEEDS.take(FIXED_SEEDS).chain(sources::new_seeds(SIZEABLE_SEEDS).take(NEW_SEEDS));
+    let summary = require_all_pass(seeds.map(|seed| Script::draw(seed).waiting_for_all()));
+    require_several_times(&summary, &MUST_HAPPEN);
+}
+
+#[test]
+fn members_that_lag_break_no_promise_though_others_crash_meanwhile() {
+    require_all_pass(LAGGING_SEEDS.take(FIXED_LAGGING_SEEDS).map(Script::draw));
+}
+
+#[test]
 fn new_seeds_of_8_to_16_machines_keep_every_promise() {
-    require_all_pass(sources::new_seeds(SIZEABLE_SEEDS).take(NEW_SEEDS));
+    let ranges = [SIZEABLE_SEEDS, LAGGING_SEEDS].into_iter();
+    require_all_pass(ranges.flat_map(|it| sources::new_seeds(it).take(NEW_SEEDS)).map(Script::draw));
 }

@@ -15,6 +15,7 @@ struct Arguments {
     /// and from 9000000000 the configuration store goes back.
     /// From 10000000000 the nodes keep stalling, and others crash meanwhile.
     /// From 20000000000 there are 8 to 16 machines, whose posts are spoilt, and which crash as the map changes.
+    /// From 22000000000 some of so many lag, and others crash meanwhile. Only these two ranges go round slow machines.
     #[arg(required_unless_present = "script")]
     seed: Option<u64>,
     // This, `--print` and `--show` are for studying one run that has failed, and are off because a sweep needs only
@@ -45,6 +46,10 @@ struct Arguments {
     /// Put each worker beside a node, and have the relays form a grid as those of a very large cluster do.
     #[arg(long)]
     grid: bool,
+    // It is off so that these ranges test the default. Turn it on to see whether a failure needs that (journal/audit-under-e.md).
+    /// Found the cluster to wait for all, as those of the other ranges are.
+    #[arg(long)]
+    wait_for_all: bool,
     /// How much of the run to print, when replaying one seed.
     #[arg(long, value_enum, default_value_t, conflicts_with = "count")]
     show: Detail,
@@ -55,13 +60,25 @@ fn read_script(path: &str) -> Result<Script, Box<dyn std::error::Error + Send + 
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, script, print, count, threads, violations_max, strict, bounded, grid, show } =
-        Arguments::parse();
+    let Arguments {
+        seed,
+        script,
+        print,
+        count,
+        threads,
+        violations_max,
+        strict,
+        bounded,
+        grid,
+        wait_for_all,
+        show,
+    } = Arguments::parse();
     let first = seed.or(script.as_ref().map(|script| script.seed)).expect("one of the two is required");
     let script_of = |seed| {
         let mut script = script.clone().unwrap_or_else(|| Script::draw(seed));
         script.seed = seed;
         let script = if grid { script.in_a_grid() } else { script };
+        let script = if wait_for_all { script.waiting_for_all() } else { script };
         if bounded { script.bounded() } else { script }
     };
     if print {

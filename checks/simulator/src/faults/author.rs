@@ -1,5 +1,6 @@
 //! Writes the script of a seed. It never sees a run, and so only estimates who is down at each step.
 
+mod lagging;
 mod sizeable;
 
 use super::hiccups::STALLS;
@@ -61,6 +62,13 @@ impl Script {
         for (habits, &machine) in self.plan.workers.iter_mut().zip(self.plan.nodes.iter().cycle()) {
             habits.machine = machine;
         }
+        self
+    }
+
+    /// The same, in a cluster that is founded to wait for all.
+    #[must_use]
+    pub fn waiting_for_all(mut self) -> Script {
+        self.plan.goes_round = false;
         self
     }
 
@@ -216,6 +224,9 @@ impl Author<'_> {
             Kind::LoseConfirmedPosts => return self.lose_confirmed_posts(),
             Kind::CrashDuringChange => self.crash_during_change()?,
             Kind::CrossEight => return self.cross_eight(),
+            Kind::Lag => return self.lag(),
+            Kind::LagAndCrashTwo => return self.lag_and_crash_two(),
+            Kind::LagAndCrashMany => return self.lag_and_crash_many(),
         })
     }
 

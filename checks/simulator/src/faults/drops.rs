@@ -11,6 +11,15 @@ impl World {
         self.process_of(&map.members[map.sequencer().index()])
     }
 
+    /// One that runs, since those that lag have stored less.
+    pub(super) fn witness(&self) -> Option<ProcessId> {
+        let map = self.config_store.holds.map()?;
+        let others = map.witnesses().iter().filter(|&&it| it != map.sequencer());
+        others
+            .filter_map(|it| self.process_of(&map.members[it.index()]))
+            .find(|&id| self.stage[id].thread_runs())
+    }
+
     /// Those that are alive, with the spares last.
     pub(super) fn holders_of_update(&self) -> Vec<ProcessId> {
         let Some((map, shard)) = self.config_store.holds.map().zip(self.watch.last_changed) else {

@@ -3,8 +3,9 @@
 
 use crate::dice::Dice;
 use crate::plan::{
-    CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS,
-    RACING_SEEDS, SIZEABLE_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS, has_hiccups,
+    CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, LAGGING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS,
+    OVERLOADED_SEEDS, RACING_SEEDS, SIZEABLE_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
+    has_hiccups,
 };
 
 /// A kind of fault.
@@ -67,6 +68,12 @@ pub enum Kind {
     CrashDuringChange,
     /// Machines are drained or added until their number has passed eight.
     CrossEight,
+    /// Up to a third of the members fall behind, by 50 ms to over a second.
+    Lag,
+    /// Meanwhile two crash that have a change which those lack, at once or during the change of map.
+    LagAndCrashTwo,
+    /// Meanwhile three or more crash, up to nearly all.
+    LagAndCrashMany,
 }
 
 /// The menus that a plan draws from. A kind that is listed twice comes twice as often. Any change to a
@@ -112,6 +119,28 @@ impl Kind {
             CrossEight,
         ]
     };
+    const ON_LAGGING_CLUSTERS: &[Kind] = {
+        use Kind::*;
+        &[Lag, Lag, LagAndCrashTwo, LagAndCrashTwo, LagAndCrashTwo, LagAndCrashTwo, LagAndCrashMany]
+    };
+    /// What the earlier ranges aim at, and a cluster that goes round must bear too.
+    const OF_EARLIER_RANGES: &[Kind] = {
+        use Kind::*;
+        &[
+            HamperSeveral,
+            LoseManyPeers,
+            FrayLinks,
+            StrandPost,
+            CrashInMidCut,
+            IsolateSequencer,
+            DropAndCrashTwo,
+            ReturnAndCrashTwo,
+            CrashHoldersOfUpdate,
+            StallAndCrash,
+            SpoilPosts,
+            CrashDuringChange,
+        ]
+    };
     const ON_RARE_RACES: &[Kind] = {
         use Kind::*;
         &[FrayLinks, FrayLinks, StrandPost, CrashInMidCut, IsolateSequencer]
@@ -151,6 +180,15 @@ pub fn draw(seed: u64, dice: &mut Dice) -> Vec<Kind> {
         menu.iter_mut()
             .filter(|it| **it == Kind::LoseConfirmedPosts && has_hiccups(seed))
             .for_each(|it| *it = Kind::SpoilPosts);
+    } else if LAGGING_SEEDS.contains(&seed) {
+        menu.extend((0..2 * count).map(|_| dice.pick(Kind::ON_LAGGING_CLUSTERS)));
+        menu.extend((0..count).map(|_| dice.pick(Kind::OF_EARLIER_RANGES)));
+        // These wait for a calm too.
+        menu.iter_mut()
+            .filter(|it| {
+                matches!(it, Kind::LagAndCrashMany | Kind::CrashHoldersOfUpdate) && has_hiccups(seed)
+            })
+            .for_each(|it| *it = Kind::LagAndCrashTwo);
     } else if has_hiccups(seed) {
         menu.extend(vec![Kind::StallAndCrash; count]);
     }

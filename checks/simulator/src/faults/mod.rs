@@ -76,6 +76,10 @@ impl World {
                 let before = self.watch.updates_on_spares;
                 self.run_until(within, |world| world.watch.updates_on_spares > before)
             }
+            Moment::ChangeIsUnsettled => {
+                let before = self.watch.unsettled_changes;
+                self.run_until(within, |world| world.watch.unsettled_changes > before)
+            }
             Moment::CutReaches(victim) => {
                 let node = self.find(victim);
                 let latest_cut = |world: &World| world.hosts.get(&node?)?.node.latest_cut();
@@ -159,6 +163,9 @@ impl World {
             Victim::HolderOfUpdate => self.holders_of_update().first().copied(),
             Victim::SpareOfUpdate => self.holders_of_update().pop(),
             Victim::Coordinator => self.process_of_node(self.config_store.holds.coordinator),
+            Victim::KeeperOfUnsettled => self.keepers_of_unsettled().first().copied(),
+            Victim::BackerOfUnsettled => self.keepers_of_unsettled().pop(),
+            Victim::Witness => self.witness(),
         }
         .filter(|id| self.hosts.contains_key(id))
     }

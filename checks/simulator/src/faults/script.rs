@@ -80,6 +80,8 @@ pub enum Moment {
     NoShardIsShort,
     /// An update is acknowledged of which a spare is one of the three holders.
     SpareHoldsUpdate,
+    /// A change is acknowledged before three machines have it in a whole record.
+    ChangeIsUnsettled,
 }
 
 /// A node, by its number or by its role at the time.
@@ -96,6 +98,12 @@ pub enum Victim {
     SpareOfUpdate,
     /// Whoever has claimed the latest epoch.
     Coordinator,
+    /// A node with the one of such changes that fewest have, by preference in the whole record.
+    KeeperOfUnsettled,
+    /// The same, by preference one that has only the change.
+    BackerOfUnsettled,
+    /// A witness that is alive, other than the sequencer.
+    Witness,
 }
 
 /// Who has opened a link. A worker has the number of its place in the plan, and so does its replacement.

@@ -82,7 +82,7 @@ impl Author<'_> {
     }
 
     /// Each of these clusters' machines has one node, unless one has been added at random.
-    fn machines(&self) -> usize {
+    pub(super) fn machines(&self) -> usize {
         std::collections::BTreeSet::from_iter(self.nodes.iter().flatten()).len()
     }
 

@@ -1,11 +1,20 @@
 //! The promises that no client can see, checked in the nodes' memory and the configuration store: three copies,
 //! equal ones, and no healthy node dropped.
+//!
+//! Where a cluster goes round its slow machines, `cuts` follows its cuts, and `unsettled` the changes that its holders have
+//! yet to apply.
+
+mod cuts;
+mod unsettled;
+
+pub use cuts::Cuts;
+pub use unsettled::Unsettled;
 
 use super::Violation;
 use super::host::Host;
 use super::network::paths::machine_of;
 use super::plan::SIZEABLE_MIN;
-use super::stage::ProcessId;
+use super::stage::{Machine, ProcessId};
 use super::world::World;
 use farline_history::{Cell, Operation, OperationId, Request};
 use farline_protocol::Time;
@@ -35,6 +44,18 @@ pub struct GivenUp {
     record: Vec<u64>,
 }
 
+/// One change of an acknowledged update.
+#[derive(Clone, Copy, Debug)]
+struct Addition {
+    update: OperationId,
+    sent: Time,
+    /// The map that had last opened by then, by its place among all.
+    served: usize,
+    place: Place,
+    cell: Cell,
+    bit: u64,
+}
+
 /// The stamp and the record at a place.
 pub fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
     let mut record = vec![0; place.record_words()];
@@ -47,11 +68,11 @@ pub fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
     (slot::stamp(&lines), record)
 }
 
-/// What a node's log would make of a record of zeros.
-fn logged(node: &Node, place: Place) -> Vec<u64> {
+/// What some edits would make of a record of zeros.
+fn replayed(place: Place, replay: impl FnOnce(&mut [u64])) -> Vec<u64> {
     let mut record = vec![0; place.record_words()];
     let mut lines = vec![0; slot::words(record.len())];
-    node.replay_logged(place, &mut lines);
+    replay(&mut lines);
     slot::unpack(&lines, &mut record);
     record
 }
@@ -116,6 +137,7 @@ impl World {
 
     /// An update that has just been acknowledged is in memory on three machines, or was until they failed. Each has
     /// its records whole: edits in a log count only as a sign that a replica applied them before it moved away.
+    /// Only an epoch that goes round its slow machines may acknowledge sooner, and its changes are then [`Unsettled`].
     pub fn audit_copies(&mut self, update: OperationId) -> Result<(), Violation> {
         self.remember_stores();
         let Operation { request: Request::Update { additions, .. }, started, .. } =
@@ -136,45 +158,60 @@ impl World {
             self.watch.updates_on_spares += u64::from(spares(&shard) > 0);
             self.watch.last_changed = Some(shard);
         }
-        for &(cell, bit) in additions {
-            let place = tables.place(tables.record_of(cell));
-            let has_it = |record: &[u64]| tables.field(cell).get(record) & bit != 0;
-            let in_table = self
-                .stores
-                .iter()
-                .filter(|it| it.table == place.table() && has_it(&held(&it.region, place).1));
-            let hosts = self.hosts.values().chain(self.dead_hosts.iter().map(|(_, host)| host));
-            let has_served = |host: &Host| {
-                self.maps[served..]
-                    .iter()
-                    .any(|(_, map)| holders(map, place.shard()).contains(&host.member.id))
-            };
-            let elsewhere = hosts.filter(|host| {
-                image(&host.node, place).is_some_and(|record| has_it(&record))
-                    || (has_it(&logged(&host.node, place)) && has_served(host))
-            });
-            let machine = |node: ProcessId| self.stage[node].machine;
-            let given_up = self.given_up.iter().filter(|it| it.place == place && has_it(&it.record));
-            let nodes = in_table.map(|store| store.node).chain(elsewhere.map(|host| host.id));
-            let machines: BTreeSet<_> = nodes.chain(given_up.map(|it| it.node)).map(machine).collect();
+        let addition = |&(cell, bit): &(Cell, u64)| Addition {
+            update,
+            sent: *started,
+            served,
+            place: tables.place(tables.record_of(cell)),
+            cell,
+            bit,
+        };
+        let additions = Vec::from_iter(additions.iter().map(addition));
+        for &addition @ Addition { sent, place, cell, .. } in &additions {
+            let machines = self.whole_copies(addition);
             // One epoch took the update, so the holders of different epochs do not add up.
             let make_up_for_it = |unseen: Vec<ProcessId>| {
-                (&machines | &unseen.into_iter().map(machine).collect()).len() >= COPIES
+                (&machines | &unseen.into_iter().map(|node| self.stage[node].machine).collect()).len()
+                    >= COPIES
             };
-            if machines.len() < COPIES && !self.holders_out_of_sight(place, *started).any(make_up_for_it) {
+            if machines.len() < COPIES
+                && !self.holders_out_of_sight(place, sent).any(make_up_for_it)
+                && !self.note_unsettled(addition)
+            {
                 return Err(format!("{update:?} was acknowledged when {cell:?} had it only on {machines:?}"));
             }
         }
-        Ok(())
+        self.audit_unsettled(|place| additions.iter().any(|it| it.place == place))
     }
 
-    /// For each epoch that has ended since the moment `from`, the holders of a shard that were alive at that moment
+    fn is_in(&self, Addition { cell, bit, .. }: Addition, record: &[u64]) -> bool {
+        self.workload.tables.field(cell).get(record) & bit != 0
+    }
+
+    /// The machines that have a change in the whole record, or had until they failed.
+    fn whole_copies(&self, addition @ Addition { place, served, .. }: Addition) -> BTreeSet<Machine> {
+        let has_it = |record: &[u64]| self.is_in(addition, record);
+        let in_table =
+            self.stores.iter().filter(|it| it.table == place.table() && has_it(&held(&it.region, place).1));
+        let has_served = |host: &Host| {
+            self.maps[served..].iter().any(|(_, map)| holders(map, place.shard()).contains(&host.member.id))
+        };
+        let elsewhere = self.all_hosts().filter(|host| {
+            image(&host.node, place).is_some_and(|record| has_it(&record))
+                || (has_it(&replayed(place, |slot| host.node.replay_logged(place, slot))) && has_served(host))
+        });
+        let given_up = self.given_up.iter().filter(|it| it.place == place && has_it(&it.record));
+        let nodes = in_table.map(|store| store.node).chain(elsewhere.map(|host| host.id));
+        nodes.chain(given_up.map(|it| it.node)).map(|node| self.stage[node].machine).collect()
+    }
+
+    /// For each epoch that waited for all and has ended since the moment `from`, the holders of a shard that were alive at that moment
     /// and have not learnt of the end. They have the epoch's last cut in their inboxes, which the audit cannot read.
     /// A spare counts only if it has a record to apply that to. One whose posts a fault has made vanish since then has failed
     /// as one that dies has, and counts like that.
     fn holders_out_of_sight(&self, place: Place, from: Time) -> impl Iterator<Item = Vec<ProcessId>> {
         let ended = self.maps.windows(2).filter(move |pair| pair[1].0 >= from).map(|pair| &pair[0].1);
-        ended.map(move |map| {
+        ended.filter(|map| !self.goes_round(map)).map(move |map| {
             let died_since = self.dead_hosts.iter().filter(|(died, _)| *died >= from).map(|(_, host)| host);
             let placement = map.placement(place.shard());
             let holds = |host: &Host| {

@@ -1,0 +1,99 @@
+//! The cuts of the epochs that go round their slow machines, as the sequencers have made them, and who has each.
+
+use crate::Violation;
+use crate::host::Host;
+use crate::plan::SIZEABLE_MIN;
+use crate::stage::ProcessId;
+use crate::world::World;
+use farline_protocol::Time;
+use farline_protocol::map::{COPIES, Map};
+use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, WriterId};
+use farline_protocol::model::metadata::{Cut, Metadata};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub type BatchId = (WriterId, Incarnation, BatchNumber);
+
+/// One cut, which may yet be lost with its epoch.
+#[derive(Debug)]
+pub struct Made {
+    pub at: Time,
+    pub epoch: Epoch,
+    pub cut: Cut,
+    /// In the order in which they are applied.
+    pub batches: Vec<BatchId>,
+}
+
+#[derive(Debug, Default)]
+pub struct Cuts {
+    /// In the order in which they were made.
+    pub made: Vec<Made>,
+    /// What each epoch's cuts add up to, which shows where a writer's batches in the next begin.
+    sums: BTreeMap<Epoch, Metadata>,
+    /// The last that any member has been seen to apply.
+    applied: (Epoch, CutNumber),
+}
+
+impl Cuts {
+    fn note(&mut self, at: Time, epoch: Epoch, applied: &Metadata, cut: &Cut) {
+        let sum = self.sums.entry(epoch).or_insert_with(|| applied.clone());
+        if cut.number == sum.cut.next() {
+            let batches = cut.advances.iter().flat_map(|advance| {
+                let (writer, session) = &sum.sessions[&advance.writer_id];
+                let numbers = session.last_batch.0 + 1..=advance.batch.0;
+                numbers.map(|number| (advance.writer_id, *writer, BatchNumber(number)))
+            });
+            self.made.push(Made { at, epoch, cut: cut.clone(), batches: batches.collect() });
+            sum.take(cut);
+        }
+    }
+}
+
+impl World {
+    /// Whether members may lag under a map. The map's own word for that is not taken.
+    pub fn goes_round(&self, map: &Map) -> bool {
+        self.plan.goes_round && map.machines_of(map.active()) >= SIZEABLE_MIN
+    }
+
+    /// The nodes that are alive, and those that have crashed, as they were then.
+    pub fn all_hosts(&self) -> impl Iterator<Item = &Host> + Clone {
+        self.hosts.values().chain(self.dead_hosts.iter().map(|(_, host)| host))
+    }
+
+    /// The map that has ended an epoch.
+    pub fn map_after(&self, epoch: Epoch) -> Option<&Map> {
+        self.maps.iter().map(|(_, map)| &**map).find(|map| map.epoch > epoch)
+    }
+
+    /// The nodes that keep this very cut.
+    pub fn keepers_of(&self, made: &Made) -> impl Iterator<Item = &Host> {
+        let keeps = |host: &&Host| {
+            host.node.epoch() == Some(made.epoch) && host.node.held_cuts().any(|cut| *cut == made.cut)
+        };
+        self.all_hosts().filter(keeps)
+    }
+
+    /// To be called after each turn of a node. Nobody applies a cut before three machines have it.
+    pub fn audit_cuts(&mut self, id: ProcessId) -> Result<(), Violation> {
+        let Host { node, member, .. } = &self.hosts[&id];
+        let Some((map, applied)) = node.map().zip(node.metadata()).filter(|_| self.plan.goes_round) else {
+            return Ok(());
+        };
+        let is_news = node.latest_cut() > self.cuts.sums.get(&map.epoch).map(|sum| sum.cut);
+        if map.members[map.sequencer().index()].id == member.id && is_news && self.goes_round(map) {
+            let mut cuts = node.held_cuts().filter(|cut| cut.number > map.began);
+            cuts.by_ref().for_each(|cut| self.cuts.note(self.stage.now, map.epoch, applied, cut));
+        }
+        if (map.epoch, applied.cut) <= self.cuts.applied {
+            return Ok(());
+        }
+        self.cuts.applied = (map.epoch, applied.cut);
+        let made = self.cuts.made.iter().rfind(|it| (it.epoch, it.cut.number) == self.cuts.applied);
+        // Once the store has its number, nothing can take its place.
+        let Some(made) = made.filter(|it| self.map_after(it.epoch).is_none()) else { return Ok(()) };
+        let machines = BTreeSet::from_iter(self.keepers_of(made).map(|host| self.stage[host.id].machine));
+        if machines.len() < COPIES {
+            return Err(format!("{id:?} applied cut {} when only {machines:?} had it", applied.cut));
+        }
+        Ok(())
+    }
+}
