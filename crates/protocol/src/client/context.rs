@@ -48,6 +48,8 @@ pub struct View {
     pub is_large: bool,
     /// See [`Map::laggards_max`].
     pub laggards_max: usize,
+    /// See [`Map::lagging_max`].
+    pub lagging_max: usize,
     pub takes_updates: bool,
     pub has_closed_shards: bool,
     /// Whether any table has lost records.

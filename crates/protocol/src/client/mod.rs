@@ -4,6 +4,7 @@
 //! operations. The commit path is all inside `read` and `commit`; `rpcs` keeps the view fresh, and after a salvage
 //! `names` completes it.
 
+mod closed_bound;
 mod commit;
 mod context;
 mod crowd;
@@ -545,11 +546,12 @@ impl ClientEngine {
             map.active().find(|member| Some(&map.members[member.index()].machine) == self.machine.as_ref());
         let local_node = local_member.map(|member| outbox.direct_peer(map.members[member.index()].address));
         let (takes_updates, has_closed_shards) = (map.takes_updates(), map.has_closed_shards());
-        let (laggards_max, is_large) = (map.laggards_max(), map.is_large());
+        let (laggards_max, lagging_max, is_large) = (map.laggards_max(), map.lagging_max(), map.is_large());
         self.rpcs.own_address = local_member.filter(|_| is_large).map(|it| map.members[it.index()].address);
         let view = self.view.insert(View {
             is_large,
             laggards_max,
+            lagging_max,
             metadata,
             peers,
             local_node,

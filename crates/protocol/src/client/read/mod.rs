@@ -20,6 +20,7 @@ mod state;
 mod trip;
 mod unsettled;
 mod vigil;
+mod witnesses;
 
 use super::context::{Shared, View, purpose};
 use super::fetched::Buffer;
@@ -360,7 +361,7 @@ impl Reader {
         };
         let count = self.waiting.iter().take(reads_max).take_while(fits).count();
         round.contents.take_reads(self.waiting.drain(..count));
-        round.prepare(view.map());
+        round.prepare();
         round
     }
 

@@ -50,10 +50,14 @@ impl Replicas {
         self.chosen[shard.index()]
     }
 
-    /// The quickest serving replica that is not among those `passed_over`.
-    pub fn other(&self, view: &View, shard: ShardId, passed_over: &[MemberIndex]) -> Option<MemberIndex> {
-        let others = view.map().placement(shard).serving().iter().filter(|it| !passed_over.contains(it));
-        others.copied().min_by_key(|member| self.paces[member.index()].cost())
+    /// How long the member has lately taken to respond.
+    pub fn usual(&self, member: MemberIndex) -> Duration {
+        self.paces[member.index()].usual
+    }
+
+    /// The same, with what else speaks against it.
+    pub fn cost(&self, member: MemberIndex) -> Duration {
+        self.paces[member.index()].cost()
     }
 
     pub fn note(&mut self, member: MemberIndex, took: Duration) {

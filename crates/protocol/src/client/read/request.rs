@@ -1,6 +1,7 @@
 //! One read, from when the caller hands it over until its records are delivered.
 
 use super::replicas::Replicas;
+use super::witnesses::Witnesses;
 use crate::Time;
 use crate::client::operation::Token;
 use crate::client::selection::Selection;
@@ -51,7 +52,7 @@ impl Read {
             let pinned = self.at.filter(|at| at.pinned.is_some_and(|pin| pin.covers(place.table)));
             pinned.map_or(map.primary(place.shard), |at| map.replica_for(place.shard, at.cut))
         };
-        (self.at.is_none() && map.witnesses().contains(&member))
+        (self.at.is_none() && Witnesses::of(map).cannot_spare(member))
             || self.places.iter().any(|it| source(it) == member)
     }
 }

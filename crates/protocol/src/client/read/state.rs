@@ -1,10 +1,11 @@
 //! The state that a round reads, and for which reads it will do.
 //!
-//! R6: unless it was given, it is a closed cut, and no older than the last that had closed when the round began.
-//! By R5 every active member has applied that one, so the lowest `applied` or `closed` in the responses will do.
+//! R6: unless it was given, it is a closed cut, and no older than the last that had closed when the round began (`closed_bound`).
 
 use super::policy::WAIT_FOR_CLOCK_MAX;
 use crate::Time;
+use crate::client::closed_bound::ClosedBound;
+use crate::client::context::View;
 use crate::client::lateness::{Assurance, Lateness, is_too_far_ahead};
 use crate::map::Map;
 use crate::model::ids::{CutNumber, MemberIndex};
@@ -26,6 +27,7 @@ pub struct State {
     pub cut: CutNumber,
     /// The state is known to be no earlier than this.
     pub floor: CutNumber,
+    bound: ClosedBound,
     sequencer: MemberIndex,
     /// R13: what was known when the round began, and what the sequencer has said since.
     assurances: [Assurance; 2],
@@ -35,14 +37,15 @@ pub struct State {
 
 impl State {
     /// No state that it can find is earlier than the one that is `known`.
-    pub fn new(now: Time, map: &Map, at: Option<Snapshot>, known: Assurance) -> State {
+    pub fn new(now: Time, view: &View, at: Option<Snapshot>, known: Assurance) -> State {
         State {
             started: now,
             at,
             has_pinned_slots: false,
             cut: at.map_or(CutNumber::END, |at| at.cut),
             floor: at.map_or(known.closed, |at| at.cut),
-            sequencer: map.sequencer(),
+            bound: ClosedBound::new(view.lagging_max),
+            sequencer: view.map().sequencer(),
             assurances: [known; 2],
             unread_word: None,
         }
@@ -71,10 +74,10 @@ impl State {
         member: MemberIndex,
         [applied, closed, readable_until]: [u64; 3],
     ) {
-        self.cut = self.cut.min(CutNumber(applied));
+        self.bound.note_applied(member, CutNumber(applied));
         let is_sequencer = member == self.sequencer;
         if is_sequencer {
-            self.cut = self.cut.min(CutNumber(closed));
+            self.bound.note_closed(CutNumber(closed));
             self.assurances[1] = lateness.assure(self.started, CutNumber(closed), readable_until);
             // A pause that was hidden from this client's clock leaves it an assurance which has long run out.
             if control::readable_until(readable_until) == Some(control::PASSED)
@@ -83,6 +86,7 @@ impl State {
                 self.assurances[0].until = Time::ZERO;
             }
         }
+        self.cut = self.bound.get();
         if is_sequencer {
             let needs_comparison = !lateness.has_comparison() && self.assured_until() <= self.started;
             self.unread_word = needs_comparison.then_some(readable_until);

@@ -12,7 +12,7 @@ use farline_verbs::Tag;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fetch {
     First,
-    /// Slots whose replica was late, from another.
+    /// Slots whose replica lagged or was late, from another.
     Elsewhere,
     /// Slots that arrived torn, or too new and without their links.
     Again,
@@ -74,6 +74,10 @@ impl Trip {
 
     pub fn unanswered_requests(&self) -> impl Iterator<Item = usize> {
         (0..self.fetches.len()).filter(|&request| self.fetches[request].is_some())
+    }
+
+    pub fn unanswered_firsts(&self) -> impl Iterator<Item = usize> {
+        (0..self.fetches.len()).filter(|&request| self.fetches[request] == Some(Fetch::First))
     }
 
     fn words(&self, request: usize) -> usize {

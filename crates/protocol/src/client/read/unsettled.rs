@@ -18,7 +18,7 @@ pub struct Unsettled {
 /// What came of a record when it was last fetched.
 #[derive(Clone, Copy, Debug)]
 pub enum Seen {
-    /// Its replica was late.
+    /// Its replica lagged, or was late.
     Nothing,
     Torn,
     /// Its chain ended too soon, and it has been given another replica.

@@ -4,6 +4,7 @@ mod crowds;
 mod deadlines;
 mod early_reads;
 mod far_reads;
+mod lagging_reads;
 mod load;
 mod reads;
 mod rpcs;

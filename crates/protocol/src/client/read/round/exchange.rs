@@ -5,6 +5,7 @@ use crate::Time;
 use crate::client::context::{Shared, View};
 use crate::client::lateness::Lateness;
 use crate::client::read::excerpt::{Excerpt, Extras};
+use crate::client::read::laggards::Doubted;
 use crate::client::read::patience::is_too_far;
 use crate::client::read::policy::{GATHERED_RECORDS_MIN, PAUSE_AFTER_FAULT, STALLED_TRIP};
 use crate::client::read::trip::Fetch;
@@ -31,6 +32,11 @@ enum Means {
 impl Round {
     fn finds_state(&self, fetch: Fetch) -> bool {
         fetch == Fetch::First && self.state.at.is_none()
+    }
+
+    /// D2: any other request goes to a replica that has been seen to have the state.
+    fn asks_how_far(&self, fetch: Fetch) -> bool {
+        self.finds_state(fetch) || (self.laggards.may_lag && matches!(fetch, Fetch::First | Fetch::Elsewhere))
     }
 
     fn means(&self, fetch: Fetch, part: &Part) -> Means {
@@ -65,7 +71,7 @@ impl Round {
         let fetch = self.trip.fetches[index].expect("a request that has been answered is not posted");
         let peer = view.peer(self.trip.member(index));
         let mut request = outbox.request(peer, view.map().reader_key(), self.trip.tag(index));
-        if self.finds_state(fetch) {
+        if self.asks_how_far(fetch) {
             request.read(CONTROL, 3, [control::APPLIED]).fence();
         }
         let Some(part) = self.trip.part(index) else { return };
@@ -112,12 +118,20 @@ impl Round {
         let member = self.trip.member(index);
         if self.finds_state(fetch) {
             self.state.note_progress(shared.now, lateness, member, [words[0], words[1], words[2]]);
-            words = &words[3..];
+            self.witnesses.hear(member);
+        }
+        let (mut applied, undoubted) = (CutNumber::END, self.unsettled.len());
+        if self.asks_how_far(fetch) {
+            (applied, words) = (CutNumber(words[0]), &words[3..]);
         }
         if self.laggards.most > 0 && fetch == Fetch::First {
             self.laggards.untimed.push(member);
         }
         self.take_slots(shared, (index, fetch), words);
+        if applied < self.state.cut && self.laggards.may_lag && Rule::D2.holds() {
+            let unsettled = self.unsettled.split_off(undoubted);
+            self.laggards.doubted.push(Doubted { request: index, applied, unsettled });
+        }
     }
 
     fn on_fault(&mut self, now: Time, index: usize, fetch: Fetch, fault: &Fault) {
@@ -126,7 +140,12 @@ impl Round {
         // its other responses are old, a newer state is quicker to read than the version chains back to theirs.
         let has_fresh_company = self.trip.fetches.len() > 1 && age < STALLED_TRIP;
         let is_worth_repeating = !self.contents.reads.is_empty() && (is_back || has_fresh_company);
+        let member = self.trip.member(index);
         match fault {
+            _ if self.trip.part(index).is_none() && !self.witnesses.cannot_spare(member) => {
+                self.witnesses.go_without(member);
+                self.trip.note_answer(index);
+            }
             Fault::Broken(_) if is_worth_repeating => {
                 // A node that is down fails every repeat at once, so they thin out as the round ages.
                 let least = if is_back { Duration::ZERO } else { age / 2 };
@@ -140,7 +159,7 @@ impl Round {
             {
                 self.end = Some(Progress::TooOld);
             }
-            _ => self.end = Some(Progress::Broken(self.trip.member(index))),
+            _ => self.end = Some(Progress::Broken(member)),
         }
     }
 
@@ -175,7 +194,7 @@ impl Round {
                 newest = newest.max(stamp.unwrap_or(0));
                 shared.counters.torn_reads += u64::from(stamp.is_none());
                 let place = Place { offset: part.offsets[item], ..part.place };
-                if self.may_lack_versions && !is_back {
+                if (self.may_lack_versions || self.laggards.may_lag) && !is_back {
                     self.slots.insert(start, place.offset);
                 }
                 let links = if has_links_apart {

@@ -1,66 +1,13 @@
-//! The requests that follow a round's first: for records whose replica is late, torn slots, and older versions.
+//! The requests that follow a round's first: for records whose replica lags or is late, torn slots, and older versions.
 
 use super::{Progress, Round};
-use crate::client::context::{Shared, View};
+use crate::client::context::View;
 use crate::client::read::replicas::Replicas;
 use crate::client::read::trip::Fetch;
 use crate::client::read::unsettled::{Seen, Unsettled};
 use crate::model::slot::{NO_LINK, Ring};
-use crate::model::table::Place;
-use crate::wire::fanout::Part;
 
 impl Round {
-    /// Gives up the last few of the round's first requests, if those are late and other replicas have their records. Returns
-    /// whether it has.
-    pub(super) fn leave_the_late(
-        &mut self,
-        shared: &mut Shared,
-        replicas: &mut Replicas,
-        view: &View,
-    ) -> bool {
-        let (map, most, trip) = (view.map(), self.laggards.most, &self.trip);
-        let firsts =
-            || trip.unanswered_requests().filter(|&request| trip.fetches[request] == Some(Fetch::First));
-        let few = most.max(self.lap_end * most / view.peers.len()).min(self.lap_end - 1);
-        if !(1..=few).contains(&firsts().count())
-            || trip.posted < self.lap_end
-            || !self.contents.is_usual_size()
-            || self.awaits_witnesses(map)
-            || !shared.is_due(self.laggards.late_at(trip.began..shared.now))
-        {
-            return false;
-        }
-        let requests = Vec::from_iter(firsts());
-        let late = Vec::from_iter(requests.iter().map(|&request| trip.member(request)));
-        let has_others = |part: &Part| {
-            let shape = view.metadata.table(part.place.table).map(|entry| entry.shape);
-            let has_other =
-                |&offset| shape.and_then(|it| replicas.other(view, it.occupant(offset).0, &late)).is_some();
-            part.offsets.iter().all(has_other)
-        };
-        if !requests.iter().filter_map(|&request| trip.part(request)).all(has_others) {
-            return false;
-        }
-        for (request, member) in requests.into_iter().zip(late) {
-            replicas.avoid(member, self.trip.tag(request), self.trip.began);
-            self.trip.give_up(request);
-            self.pass_over(request);
-        }
-        true
-    }
-
-    /// Has the records of a request fetched from other replicas.
-    fn pass_over(&mut self, request: usize) {
-        let Some(part) = self.trip.part(request) else { return };
-        self.laggards.pass_over(part.member);
-        self.unsettled.extend(part.items.iter().zip(&part.offsets).map(|(&start, &offset)| Unsettled {
-            place: Place { offset, ..part.place },
-            member: part.member,
-            start,
-            seen: Seen::Nothing,
-        }));
-    }
-
     /// C7: has each record whose chain has ended too soon fetched from its next replica, which may have brought more along.
     fn leave_short_chains(&mut self, view: &View) {
         let state = &self.state;

@@ -1,11 +1,12 @@
 //! One round of reads: a first trip for the slots, and more only for those that were changing.
 //!
 //! R6: a slot with a later stamp than the round's state is followed back through its older versions to that state.
-//! This file has the round's course. `exchange` writes its requests and takes their responses, and `follow_up` says what
-//! is fetched after the first.
+//! This file has the round's course. `exchange` writes its requests and takes their responses, `follow_up` says what
+//! is fetched after the first, and `going_round` which members are not waited for.
 
 mod exchange;
 mod follow_up;
+mod going_round;
 
 use super::added::Added;
 use super::contents::Contents;
@@ -20,6 +21,7 @@ use super::request::Read;
 use super::state::State;
 use super::trip::{Fetch, Trip};
 use super::unsettled::Unsettled;
+use super::witnesses::Witnesses;
 use crate::Time;
 use crate::client::context::{Shared, View};
 use crate::client::fetched::Buffer;
@@ -68,9 +70,10 @@ pub struct Round {
     delivered_at: Option<usize>,
     unsettled: Vec<Unsettled>,
     laggards: Laggards,
+    witnesses: Witnesses,
     /// Whether it reads a replica that was copied after its state, where a chain may end too soon.
     may_lack_versions: bool,
-    /// If so, where the records that were too new lie in their tables, by their places in the buffer.
+    /// If so, or if replicas may lag, where the records that were too new lie in their tables, by their places in the buffer.
     slots: BTreeMap<u32, u64>,
     end: Option<Progress>,
 }
@@ -85,10 +88,10 @@ impl Round {
         known: Assurance,
         buffer: Buffer,
     ) {
-        // C7: not every replica has the versions of a pinned state.
-        self.laggards.begin(if at.is_some_and(|at| at.pinned.is_some()) { 0 } else { view.laggards_max });
+        self.laggards.begin(view, at.is_some_and(|at| at.pinned.is_some()));
+        self.witnesses = if at.is_none() { Witnesses::of(view.map()) } else { Witnesses::default() };
         self.contents.begin(buffer);
-        self.state = State::new(shared.now, view.map(), at, known);
+        self.state = State::new(shared.now, view, at, known);
         self.trip.begin(shared);
         (self.patience, self.laps, self.end) = (Patience::new(shared.now), 0, None);
         (self.delivered_at, self.has_turned_back) = (None, false);
@@ -143,16 +146,11 @@ impl Round {
     }
 
     /// Called when all reads have been added.
-    pub fn prepare(&mut self, map: &Map) {
+    pub fn prepare(&mut self) {
         let Trip { fanout, probes, .. } = &mut self.trip;
         self.contents.lay_out(fanout.parts_mut());
-        if self.state.at.is_none() {
-            // C3: a newer epoch has sealed at least one of these, so a cut-off minority cannot serve
-            // an old state.
-            let witnesses = if Rule::C3.holds() { map.witnesses() } else { &[map.sequencer()] };
-            let unasked = |&member: &MemberIndex| fanout.parts().iter().all(|part| part.member != member);
-            probes.extend(witnesses.iter().copied().filter(unasked));
-        }
+        let unasked = |&member: &MemberIndex| fanout.parts().iter().all(|part| part.member != member);
+        probes.extend(self.witnesses.unheard().filter(unasked));
         self.trip.close_requests(Fetch::First);
         self.lap_end = self.trip.fetches.len();
     }
@@ -176,6 +174,8 @@ impl Round {
                 return end;
             }
             self.trip.take_due(shared).for_each(|request| self.request(view, outbox, request));
+            self.leave_spare_witnesses();
+            self.judge_doubted(shared.now, replicas);
             if self.state.awaits_comparison(shared.now, lateness) && !self.contents.reads.is_empty() {
                 return Progress::UnderWay;
             } else if self.trip.unanswered == 0 {
@@ -190,21 +190,12 @@ impl Round {
         }
     }
 
-    /// C3: no read of the latest state counts until they have all answered.
-    fn awaits_witnesses(&self, map: &Map) -> bool {
-        let is_awaited = |request: usize| {
-            self.trip.fetches[request] == Some(Fetch::First)
-                && map.witnesses().contains(&self.trip.member(request))
-        };
-        self.state.at.is_none() && self.trip.unanswered_requests().any(is_awaited)
-    }
-
     /// While a trip waits for its last few members, delivers the reads that do not. Once the sequencer has answered, the
     /// bound on the state is itself a state that will do, though the rest of the round may come to read an earlier one.
     fn deliver_early(&mut self, shared: &mut Shared, map: &Map) -> bool {
         let most = self.delivered_at.map_or(self.trip.fetches.len() / EARLY_ONE_IN, |before| before * 3 / 4);
         let is_due = self.trip.unanswered <= most
-            && !self.awaits_witnesses(map)
+            && !self.witnesses.are_awaited()
             && shared.is_due(self.trip.began + EARLY_AFTER);
         if is_due {
             self.delivered_at = Some(self.trip.unanswered);
@@ -254,6 +245,10 @@ impl Round {
             self.trip.fetches.iter().all(Option::is_none),
             "a trip is over only when every request has returned"
         );
+        assert!(
+            !self.witnesses.are_awaited() && self.laggards.doubted.is_empty(),
+            "a trip is over only when the witnesses have been heard, and every answer has been judged"
+        );
         let now = shared.now;
         self.state.floor = self.state.cut;
         self.put_off_late_reads();
@@ -287,7 +282,8 @@ impl Round {
             return;
         }
         let state = self.state.cut;
-        let requests = self.trip.unanswered_requests();
+        let requests =
+            self.trip.unanswered_requests().chain(self.laggards.doubted.iter().map(|it| it.request));
         let unfetched = requests.filter_map(|request| self.trip.part(request)).flat_map(|part| &part.items);
         let unsettled = self.unsettled.iter().filter(|record| record.need(state).is_some());
         let missing = unfetched.copied().chain(unsettled.map(|record| record.start));
