@@ -56,6 +56,16 @@ pub enum Rule {
     D2,
     /// Of five witnesses, a read of the latest state needs the sequencer and two others.
     E9,
+    /// A cut closes before it settles only if it changes no table, and some serving replica of every shard has applied it.
+    D1,
+    /// A condition is refused without its lock only on a replica that has applied every closed cut.
+    D4,
+    /// A place in an inbox is used again only when its batch has settled.
+    D5,
+    /// Joins, evictions, pins, the log's floors and the combiner's freed locks count only when their cuts have settled.
+    D8,
+    /// A cut is applied only when three of the five witnesses have stored it.
+    E8,
     /// An update commits only on the copies that came behind its winning CASes.
     L1,
     /// Each wave of CASes has a lock word of its own.
@@ -113,7 +123,7 @@ mod sabotage {
         let Ok(names) = std::env::var("FARLINE_WITHOUT") else { return 0 };
         let rules = [
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11,
-            C12, D2, E9, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7, G1, G2, G3, G4,
+            C12, D2, E9, D1, D4, D5, D8, E8, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7, G1, G2, G3, G4,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

@@ -11,6 +11,10 @@ pub const MEMBERS_MAX: usize = 1024;
 pub const COMBINER_ID: WriterId = WriterId(0);
 /// The most batches of one writer whose cuts have yet to close.
 pub const BATCHES_IN_FLIGHT: usize = 16;
+/// D1: the most cuts that have closed, and that some active member has yet to apply. Even the quickest last a second.
+pub const LAGGING_CUTS_MAX: usize = 4096;
+/// And the most [entries](crate::model::metadata::Cut::entries) that they have in all, so that one message holds them.
+pub const LAGGING_ENTRIES_MAX: usize = 512 << 10;
 /// The most updates that one writer has with the combiner.
 pub const FORWARDED_MAX: usize = 8192;
 /// So many writer ids may have that many, and the others a sixteenth. Or their outcomes would not fit in one message.

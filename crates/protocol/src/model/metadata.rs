@@ -161,6 +161,8 @@ pub struct Advance {
 pub struct Cut {
     /// One more than the cut before.
     pub number: CutNumber,
+    /// The last cut that every active member had applied when this one was made.
+    pub settled: CutNumber,
     /// The writers that have new batches in it.
     pub advances: Vec<Advance>,
     /// R4: how many of those batches each member must find in its inboxes.
@@ -173,6 +175,21 @@ pub struct Cut {
 }
 
 impl Cut {
+    /// D1: whether it may close before it settles. Whatever else a cut does, such as making a table, any client may hear
+    /// of once it has closed, and takes to have been done on every member.
+    pub(crate) fn may_leave_laggards(&self) -> bool {
+        use Event::*;
+        self.events.iter().all(|event| match event {
+            Decided(..) | Forget(_) | RulingsTaken(..) | UnchangedSince(_) | Ordered(_) | Receipt(_) => true,
+            // D8: their callers are answered only when it has settled.
+            Join(..) | Evict(_) | Pin(_) | PinSlots(_) => true,
+            Create(_) | Drop(_) | Grow(..) | Rename(..) | Installed(..) | Restoring(..) | Restored(..) => {
+                false
+            }
+            Scan(_) | Stop(_) | Leap(..) => false,
+        })
+    }
+
     /// A measure of the size of a cut. An entry takes some six bytes.
     pub(crate) fn entries(&self) -> usize {
         let outcomes =

@@ -171,6 +171,11 @@ pub mod control {
         acknowledgement(writer_id) + 16
     }
 
+    /// For a writer, where members may lag: its last batch in a cut that this node knows to have settled.
+    pub fn settled(writer_id: WriterId) -> u64 {
+        acknowledgement(writer_id) + 24
+    }
+
     /// On the sequencer: this incarnation, once its locks are stale (R8), until a later one takes the word.
     pub fn evicted(writer: Incarnation) -> u64 {
         EVICTED + 8 * (writer.0 % EVICTED_WORDS)

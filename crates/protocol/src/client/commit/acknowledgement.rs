@@ -28,7 +28,7 @@ use crate::wire::occupancy::Occupancy;
 use crate::wire::scope::Scope;
 use crate::wire::tags;
 use farline_verbs::sizes::GRID_MIN;
-use farline_verbs::{Key, Outbox, Peer};
+use farline_verbs::{Key, Outbox, Peer, WorkRequest};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -72,6 +72,8 @@ pub struct Acknowledgements {
     /// It goes with each ready line.
     pub scope: Option<Scope>,
     pub occupancy: Occupancy,
+    /// Whether a cut may close before it settles. Each poll then asks first for the last batch that has settled.
+    may_lag: bool,
     pub statistics: Statistics,
     outcomes_issued: u64,
     outcomes_taken: u64,
@@ -124,7 +126,11 @@ impl Acknowledgements {
         }
     }
 
-    pub fn on_response(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
+    pub fn on_response(&mut self, shared: &mut Shared, part: usize, mut words: &[u64], queues: &mut Queues) {
+        if let (POLL | POLL_FOR_TURN | POLL_LOCAL, [settled, rest @ ..], true) = (part, words, self.may_lag) {
+            self.occupancy.settle(BatchNumber(*settled));
+            words = rest;
+        }
         match (part, words) {
             (POLL, [closed, issued, outcomes @ ..]) => {
                 self.take_poll(shared, queues, *closed, *issued, outcomes)
@@ -183,6 +189,9 @@ impl Acknowledgements {
             self.waiting_since = now;
         }
         self.closed = self.closed.max(closed);
+        if !self.may_lag {
+            self.occupancy.settle(closed);
+        }
         self.outcomes_issued = outcomes_issued;
     }
 
@@ -220,6 +229,7 @@ impl Acknowledgements {
         let Work { batches, is_under_way, is_forwarded, only_awaits_turn, awaits_settling, first_stop } =
             work;
         let (key, now) = (view.map().writer_key(session.incarnation), shared.now);
+        self.may_lag = view.lagging_max > 0;
         self.pulse.date_reading(now);
         if !only_awaits_turn && std::mem::take(&mut self.is_forecast) {
             self.plan_poll(now);
@@ -334,6 +344,7 @@ impl Acknowledgements {
         let (part, words) = if is_for_turn { (POLL_FOR_TURN, 3) } else { (POLL, 2) };
         let mut request =
             outbox.request(sequencer, key, tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, part));
+        self.ask_what_has_settled(&mut request, writer_id);
         request.read(CONTROL, words, [control::acknowledgement(writer_id)]);
         if self.outcomes_issued > self.outcomes_taken {
             let before_wrapping = FORWARDED_MAX - self.outcomes_taken as usize % FORWARDED_MAX;
@@ -356,7 +367,15 @@ impl Acknowledgements {
             self.polling_locally = true;
             self.polled_locally = shared.now;
             let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL_LOCAL);
-            outbox.request(local_node, key, tag).read(CONTROL, 1, [control::acknowledgement(writer_id)]);
+            let mut request = outbox.request(local_node, key, tag);
+            self.ask_what_has_settled(&mut request, writer_id);
+            request.read(CONTROL, 1, [control::acknowledgement(writer_id)]);
+        }
+    }
+
+    fn ask_what_has_settled(&self, request: &mut WorkRequest, writer_id: WriterId) {
+        if self.may_lag {
+            request.read(CONTROL, 1, [control::settled(writer_id)]);
         }
     }
 }

@@ -28,8 +28,11 @@ impl Writer {
             self.acknowledgements.untold_ruling_bytes +=
                 batch.petitioning.ruling.as_ref().map_or(0, Ruling::bytes_max);
             batch.report(shared, &mut self.queues);
+            self.unsettled.push_back((batch.number, batch.load_bytes));
             self.spare_batches.push(batch);
         }
+        let settled = self.acknowledgements.occupancy.settled();
+        while self.unsettled.pop_front_if(|(batch, _)| *batch <= settled).is_some() {}
         let mut vouched = None;
         for batch in self.batches.iter_mut().rev() {
             vouched = vouched.max(batch.take_vouched(lateness));

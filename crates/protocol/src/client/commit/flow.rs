@@ -25,8 +25,11 @@ impl Writer {
         self.locking.load_bytes + self.batches.iter().map(|batch| batch.load_bytes).sum::<usize>()
     }
 
+    /// D5: a batch that has closed is in no queue any more, but keeps its part of the share until it has settled.
     fn is_window_open(&self) -> bool {
-        self.under_way_bytes() < self.window.bytes()
+        let unsettled_bytes: usize = self.unsettled.iter().map(|(_, bytes)| bytes).sum();
+        self.under_way_bytes()
+            < self.window.bytes().min(self.window.share_bytes.saturating_sub(unsettled_bytes))
     }
 
     /// A batch needs a place in the inboxes.
@@ -109,7 +112,7 @@ impl Writer {
         let pulse = &self.acknowledgements.pulse;
         let [writers, sharers] = [pulse.writers, pulse.sharers]
             .map(|count| if count > 0 { count } else { sender.session.writer_id.index() });
-        self.window.set_share(share_bytes(map.active().count(), sharers));
+        self.window.share_bytes = share_bytes(map.active().count(), sharers);
         self.steps_begun.extend((!queues.waiting.is_empty()).then_some(CommitStep::Lock));
         self.last_admitted = now;
         // A large cluster sets its slow members aside, and its combiner has too many machines to call to be a short cut.

@@ -105,6 +105,8 @@ pub struct Writer {
     spare_list: Vec<Boxed>,
     /// Oldest first. With no session, these wait to learn what became of them.
     batches: VecDeque<Batch>,
+    /// The loads of the batches that have closed, and that it does not know to have settled. They still take memory on nodes.
+    unsettled: VecDeque<(BatchNumber, usize)>,
     spare_batches: Vec<Batch>,
     /// From a batch's post to its report.
     usual_commit: Usual,

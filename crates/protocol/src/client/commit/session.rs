@@ -109,6 +109,7 @@ impl Writer {
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         self.queues.forwarded_max = forwarded_max(writer_id);
         self.last_batch = BatchNumber(0);
+        self.unsettled.clear();
         self.just_joined = true;
         (self.next_join, self.joining_since) = (Time::ZERO, None);
         self.acknowledgements = self.acknowledgements.renewed(shared);

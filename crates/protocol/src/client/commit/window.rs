@@ -16,7 +16,7 @@ use crate::model::update::BatchRoom;
 #[derive(Debug)]
 pub struct Window {
     bytes: usize,
-    share_bytes: usize,
+    pub share_bytes: usize,
     /// What was sent before this moment says nothing of the present size.
     shrunk: Time,
 }
@@ -30,16 +30,12 @@ impl Default for Window {
 impl Window {
     /// No batch starts while this much is under way.
     pub fn bytes(&self) -> usize {
-        self.bytes.min(self.share_bytes)
+        self.bytes.min(self.share_bytes).min(WINDOW_BYTES_MAX)
     }
 
     /// A batch takes no more than this, unless it has a single update.
     fn batch_bytes(&self) -> usize {
         (self.bytes() / BATCHES_PER_WINDOW).max(self.bytes().min(MODEST_WINDOW_BYTES))
-    }
-
-    pub fn set_share(&mut self, bytes: usize) {
-        self.share_bytes = bytes.min(WINDOW_BYTES_MAX);
     }
 
     /// A batch of `batch_bytes` has closed, out of `under_way_bytes`. A window that is in use doubles with each round

@@ -3,17 +3,18 @@
 //! It applies each cut in the order (writer, batch, position), the same on every node, so replicas
 //! stay identical. The cut's entries are `gathered` from the inboxes, and `plan` sorts them by record, so that each slot is
 //! written once (R3). `lane` writes them, and `history` keeps the versions that it replaces. The same lanes `replay` the
-//! log into the followers. `latest` holds the latest cut.
+//! log into the followers. `tail` holds the cuts that have yet to settle.
 
 mod gathered;
 mod history;
 mod lane;
-mod latest;
 mod plan;
 mod replay;
+mod tail;
 
 use crate::map::Base;
-use crate::model::ids::{CutNumber, ShardId};
+use crate::model::ids::{CutNumber, ShardId, WriterId};
+use crate::model::limits::LAGGING_CUTS_MAX;
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
 use crate::model::rescued::SlotId;
 use crate::model::slot::Ring;
@@ -27,10 +28,10 @@ use farline_verbs::{LINE_BYTES, LINE_WORDS, Memory, Region};
 use gathered::Gathered;
 use history::History;
 use lane::Lane;
-use latest::Latest;
 use plan::{CutWork, Plan, lane_of};
 use std::io;
 use std::sync::Arc;
+use tail::Tail;
 
 /// A smaller cut is over before another thread has woken.
 const SHARED_FROM_BYTES: usize = 16 << 10;
@@ -60,7 +61,7 @@ pub struct Applier {
     lanes: Vec<Lane>,
     thread_pool: Option<Arc<dyn ThreadPool>>,
     step_records: usize,
-    pub latest: Latest,
+    pub tail: Tail,
     preparation: Preparation,
     gathered: Gathered,
     /// R10: a cut that is applied after the seal grants no key.
@@ -89,7 +90,7 @@ impl Applier {
             control,
             inboxes,
             memory: memory.clone(),
-            latest: Latest::default(),
+            tail: Tail::default(),
             preparation: Preparation::Unplanned,
             gathered: Gathered::default(),
             grants_keys: false,
@@ -99,53 +100,73 @@ impl Applier {
     /// Keeps a cut of this epoch without applying it, and returns whether it has that cut now. Garbage is
     /// passed over, since a cut that ended one node would end them all.
     pub fn store(&mut self, role: &Role, cut: Cut) -> bool {
-        if cut.number <= self.latest.cut().map_or(self.metadata.cut, |latest| latest.number) {
+        let last = self.tail.unapplied.back().map_or(self.metadata.cut, |last| last.number);
+        if cut.number <= last {
             return true;
         }
-        if !(cut.number > role.map.began && self.metadata.can_take(&cut, &role.map)) {
+        let follows = match self.tail.unapplied.len() {
+            0 => cut.number > role.map.began && self.metadata.can_take(&cut, &role.map),
+            // It is checked when its turn comes.
+            ahead => role.lagging_max > 0 && ahead <= LAGGING_CUTS_MAX && cut.number == last.next(),
+        };
+        if !follows || cut.settled > self.metadata.cut {
             return false;
         }
-        // R5: a cut is made only when the last has closed, so its coming is news of that for the writers beside this node.
-        if let Some(closed) = self.latest.applied.take().filter(|_| role.me != role.map.sequencer()) {
-            self.acknowledge(&closed);
-        }
+        let settled = if role.lagging_max > 0 { cut.settled } else { last };
         for ruling in &cut.rulings {
             if let Some(&(writer, _)) = self.metadata.sessions.get(&ruling.writer_id) {
                 Posted::leave_ruling(&self.inboxes, writer, ruling);
             }
         }
-        self.preparation = Preparation::JustStored;
-        self.latest.unapplied = Some(cut);
+        self.tail.unapplied.push_back(cut);
+        if self.tail.unapplied.len() == 1 {
+            self.preparation = Preparation::JustStored;
+            self.acknowledge_last_applied(role);
+        }
+        while let Some(old) = self.tail.applied.pop_front_if(|old| old.number <= settled) {
+            if role.lagging_max > 0 {
+                self.tell_writers(role, &old, control::settled);
+            }
+        }
         true
     }
 
-    /// Tells each writer of its last batch in a cut that has been applied here, and has closed.
-    fn acknowledge(&self, cut: &Cut) {
+    /// R5: a cut is made only when the last has closed, so to hold the next is news of that for the writers beside this node.
+    fn acknowledge_last_applied(&self, role: &Role) {
+        if let Some(closed) = self.tail.applied.back().filter(|_| !self.tail.unapplied.is_empty()) {
+            self.tell_writers(role, closed, control::acknowledgement);
+        }
+    }
+
+    /// Writes each writer's last batch in a cut that has been applied here to its `word`. The sequencer does so itself, and sooner.
+    fn tell_writers(&self, role: &Role, cut: &Cut, word: fn(WriterId) -> u64) {
+        if role.me == role.map.sequencer() {
+            return;
+        }
         for &Advance { writer_id, batch, .. } in &cut.advances {
             if let Some((_, session_outcome)) = self.metadata.sessions.get(&writer_id) {
-                // The cut may have given the writer id to another.
-                self.control
-                    .store(control::acknowledgement(writer_id), batch.min(session_outcome.last_batch).0);
+                // The writer id may have gone to another, who by D8 has no batch yet.
+                self.control.store(word(writer_id), batch.min(session_outcome.last_batch).0);
             }
         }
     }
 
-    /// Lets [`step`](Self::step) apply this cut, if it has been stored.
+    /// Lets [`step`](Self::step) apply the cuts up to this one, if that has been stored.
     pub fn commit(&mut self, number: CutNumber) {
-        self.latest.commit(number);
+        self.tail.commit(number);
     }
 
     /// Plans the stored cut while the witnesses' responses are on their way. That changes no replica, so C2 allows it.
     pub fn plan_ahead(&mut self, shared: &mut Shared, role: &Role) {
         let is_applying = self.is_applying();
-        let Some(cut) = self.latest.unapplied.take_if(|_| !is_applying) else { return };
+        let Some(cut) = self.tail.unapplied.pop_front_if(|_| !is_applying) else { return };
         match self.preparation {
             // What this node has to say about the cut goes out first.
             Preparation::JustStored => (self.preparation, shared.wake) = (Preparation::Unplanned, shared.now),
             Preparation::Unplanned => self.step_lanes(role, &cut, 0),
             Preparation::LacksPosts | Preparation::Planned => {}
         }
-        self.latest.unapplied = Some(cut);
+        self.tail.unapplied.push_front(cut);
     }
 
     fn gather(&mut self, role: &Role, cut: &Cut) {
@@ -165,19 +186,19 @@ impl Applier {
     }
 
     pub fn is_applying(&self) -> bool {
-        self.latest.is_to_be_applied()
+        self.tail.has_committed_cut()
     }
 
     /// Applies some more of the next committed cut, and returns whether that finished it. Going in steps keeps the
     /// node responding while a large cut is under way.
     pub fn step(&mut self, shared: &mut Shared, role: &Role) -> io::Result<bool> {
         let is_applying = self.is_applying();
-        let Some(cut) = self.latest.unapplied.take_if(|_| is_applying) else { return Ok(false) };
+        let Some(cut) = self.tail.unapplied.pop_front_if(|_| is_applying) else { return Ok(false) };
         assert_eq!(cut.number, self.metadata.cut.next(), "cuts are applied in order, and none is skipped");
         self.step_lanes(role, &cut, self.step_records);
         self.lanes.iter_mut().for_each(|lane| lane.history.prefault_ahead(shared));
         if self.lacks_posts() || !self.lanes.iter().all(Lane::is_finished) {
-            self.latest.unapplied = Some(cut);
+            self.tail.unapplied.push_front(cut);
             // A post rings no bell when it lands.
             shared.wake =
                 if self.lacks_posts() { shared.wake.min(shared.now + RETRY_INTERVAL) } else { shared.now };
@@ -187,7 +208,7 @@ impl Applier {
             shared.totals.slots_applied += plan.records().len() as u64;
             shared.hottest.note(shared.now, plan.sample(role));
         }
-        // No writer uses one of these places again before this cut has closed.
+        // No writer uses one of these places again before this cut has settled.
         let writers = self.metadata.sessions.len();
         self.gathered.batches.iter().for_each(|batch| batch.posted.discard_excess(&self.inboxes, writers));
         self.metadata.take_batches(&cut);
@@ -207,8 +228,16 @@ impl Applier {
         self.pin_slots(role, &cut);
         self.start_scans(shared, role, &cut);
         self.control.store(control::APPLIED, cut.number.0);
-        self.latest.applied = Some(cut);
+        self.tail.applied.push_back(cut);
         self.preparation = Preparation::Unplanned;
+        if let Some(next) = self.tail.unapplied.front() {
+            shared.wake = shared.now;
+            if !self.metadata.can_take(next, &role.map) {
+                tracing::error!(cut = %next.number, "dropping a stored cut that does not follow from the last");
+                self.tail.unapplied.clear();
+            }
+        }
+        self.acknowledge_last_applied(role);
         Ok(true)
     }
 
@@ -336,13 +365,13 @@ impl Applier {
     /// Forgets an epoch whose last cut has been applied, unless that lacks a post. A stored cut beyond that one is lost.
     pub fn end_epoch(&mut self) {
         let is_applying = self.is_applying();
-        if let Some(cut) = self.latest.unapplied.take_if(|_| is_applying) {
+        if let Some(cut) = self.tail.unapplied.pop_front_if(|_| is_applying) {
             assert!(self.lacks_posts(), "a cut that has been begun is finished before its epoch ends");
             tracing::error!(cut = %cut.number, "this node's replicas fall behind, since a post is missing or damaged");
             self.metadata.take(&cut);
         }
         self.inboxes.discard(0..self.inboxes.bytes());
-        if let Some(lost) = std::mem::take(&mut self.latest).unapplied {
+        for lost in std::mem::take(&mut self.tail).unapplied {
             tracing::info!(cut = %lost.number, "dropping a stored cut that did not become the last of its epoch");
         }
     }

@@ -39,10 +39,10 @@ impl Lookups {
         shared: &mut Shared,
         role: &Role,
         outbox: &mut Outbox,
-        closed: Option<CutNumber>,
+        settled: Option<CutNumber>,
     ) {
         while let Some((_, lookup)) =
-            self.held.pop_front_if(|(cut, _)| *cut <= closed.unwrap_or(role.map.began))
+            self.held.pop_front_if(|(cut, _)| *cut <= settled.unwrap_or(role.map.began))
         {
             self.unsent.push(lookup);
         }
@@ -52,8 +52,8 @@ impl Lookups {
         self.fanout.clear();
         for (&Lookup { place, span, .. }, item) in self.unsent.iter().zip(0..) {
             let offset = place.offset + 8 * slot::position(span.word()) as u64;
-            // Until a cut has closed in this epoch, only the primary is sure to have caught up.
-            let replicas = role.map.placement(place.shard).serving().iter().filter(|_| closed.is_some());
+            // Until a cut has settled in this epoch, only the primary is sure to have caught up.
+            let replicas = role.map.placement(place.shard).serving().iter().filter(|_| settled.is_some());
             let quickest = replicas
                 .min_by_key(|it| shared.cut_delays.gauges[it.index()].response_time(shared.clock.now));
             self.fanout.push(quickest.copied().unwrap_or(role.map.primary(place.shard)), place, offset, item);

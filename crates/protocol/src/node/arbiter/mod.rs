@@ -104,24 +104,24 @@ impl Arbiter {
     }
 
     /// Says that every decision so far is in the cut that is `drafted`, or in an earlier one.
-    pub fn note_progress(&mut self, drafted: CutNumber) {
-        self.values.clock.advance(drafted);
+    pub fn note_progress(&mut self, drafted: CutNumber, settled: CutNumber) {
+        self.values.clock.advance(drafted, settled);
     }
 
-    /// It may forget all: the cut that drops a table has every decision so far, and closes before a writer can join.
+    /// It may forget all: the cut that drops a table has every decision so far, and settles before a writer can join.
     pub fn forget_table(&mut self, table: TableId) {
         if self.fields.iter().any(|&(known, _)| known == table) {
             *self = Arbiter::new(self.values_max);
         }
     }
 
-    /// `closed` is the last cut that has, if that is of this epoch.
+    /// `settled` is the last cut that has, if that is of this epoch.
     pub fn drive(
         &mut self,
         shared: &mut Shared,
         role: &Role,
         outbox: &mut Outbox,
-        closed: Option<CutNumber>,
+        settled: Option<CutNumber>,
     ) {
         // Those that it has kept waiting must be looked at again, even if its last step asks for nothing.
         let was_behind = self.is_behind;
@@ -129,7 +129,7 @@ impl Arbiter {
         shared.wake = if was_behind || self.is_behind { shared.now } else { shared.wake };
         // All that one cut lacks takes one request to each member.
         if !self.is_behind {
-            self.lookups.drive(shared, role, outbox, closed);
+            self.lookups.drive(shared, role, outbox, settled);
         }
     }
 

@@ -59,7 +59,7 @@ fn a_move_among_two_billion_records_sends_the_sequencer_under_thirteen_bytes() {
 }
 
 #[test]
-fn a_load_waits_for_no_value_but_a_test_after_it_waits_until_its_cut_has_closed() {
+fn a_load_waits_for_no_value_but_a_test_after_it_waits_until_it_has_settled() {
     let (mut arbiter, metadata) = (Arbiter::new(100), metadata());
     let load = |value| petition((0..1000).map(|id| [(id, Action::Bounded(Change::Set), value)]));
     let mut test = petition([[(7, BELOW, 5)]]);

@@ -75,7 +75,7 @@ impl Segment {
         let mut kept = std::mem::take(&mut self.entries);
         kept.retain(|entry| entry.key() != 0);
         // B4: a value that is not here is read from a replica, which must have its last change by then.
-        if kept.len() >= most && (self.swept < clock.closed || !Rule::B4.holds()) {
+        if kept.len() >= most && (self.swept < clock.settled || !Rule::B4.holds()) {
             kept.retain(|entry| entry.flagged_key & (IS_KNOWN | IS_USED) != IS_KNOWN);
             kept.iter_mut().for_each(|entry| entry.flagged_key &= !IS_USED);
             self.swept = clock.now;
@@ -91,20 +91,22 @@ fn hash(key: u64) -> u64 {
     FixedState::default().hash_one(key)
 }
 
-/// Tells when the cut of a change has closed. Whatever is decided while it shows one cut is in the next that it shows, or an earlier one.
+/// Tells when a change has settled. Whatever is decided while it shows one cut is in the next that it shows, or an earlier one.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clock {
     pub now: CutNumber,
-    /// The cut that it showed before, which has closed.
-    closed: CutNumber,
+    /// A cut that it has shown and that has settled, and the next that is to take its place.
+    settled: CutNumber,
+    settling: CutNumber,
 }
 
 impl Clock {
     /// Every decision so far is in the cut that is `drafted`, or in an earlier one.
-    pub fn advance(&mut self, drafted: CutNumber) {
-        if drafted > self.now {
-            (self.closed, self.now) = (self.now, drafted);
+    pub fn advance(&mut self, drafted: CutNumber, settled: CutNumber) {
+        if self.settling <= settled {
+            (self.settled, self.settling) = (self.settling, drafted);
         }
+        self.now = drafted;
     }
 }
 
@@ -209,18 +211,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_stream_of_new_counters_keeps_the_table_near_its_size_and_spares_the_latest_and_the_busy() {
+    fn a_stream_of_new_counters_keeps_the_table_near_its_size_and_spares_the_unsettled_and_the_busy() {
         const MOST: usize = 2 * SEGMENT_ENTRIES;
         const PER_CUT: u64 = 5000;
         let mut values = Values::new(MOST);
         for cut in 4..100 {
-            values.clock.advance(CutNumber(cut));
+            values.clock.advance(CutNumber(cut), CutNumber(cut - 4));
             for key in (1..=PER_CUT).map(|it| (cut - 4) * PER_CUT + it) {
                 assert!(matches!(values.find(key), Found::Nothing(_)));
                 values.await_value(key);
                 values.learn(key, !key);
             }
-            for key in [1, cut.saturating_sub(5) * PER_CUT + 1] {
+            for key in [1, cut.saturating_sub(7) * PER_CUT + 1] {
                 assert!(matches!(values.find(key), Found::Cell(cell) if values[cell] == !key));
             }
             assert!(values.segments.iter().map(|it| it.entries.len()).sum::<usize>() < 2 * MOST + MOST / 4);

@@ -45,7 +45,7 @@ enum State {
         until: Duration,
     },
     Held,
-    /// A batch will free it, and it must not be taken for held until that batch's cut has closed.
+    /// A batch will free it, and it must not be taken for held until that batch's cut has settled.
     Leaving,
     /// This place in the list is free.
     Vacant,

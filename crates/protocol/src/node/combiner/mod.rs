@@ -30,6 +30,7 @@ use crate::wire::petition::Petition;
 use crate::wire::tags::{self, Label};
 use backlog::{Backlog, Decided};
 use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
 use holdings::Holdings;
 use making::Making;
 use std::collections::{BTreeSet, VecDeque};
@@ -217,8 +218,20 @@ impl Combiner {
             "a cut has a batch that is still being posted"
         );
         self.closed_batch = last_batch;
-        self.holdings.forget_freed(last_batch);
+        if !Rule::D8.holds() {
+            self.holdings.forget_freed(last_batch);
+        }
         // The cut may have handed it some locks.
+        self.holdings.poll_now();
+    }
+
+    /// Takes its last batch in that cut, if it has any. D8: until then, a primary that lags would show it its own word in a
+    /// lock that it has freed, and a stale slot.
+    pub fn cut_settled(&mut self, last_batch: Option<BatchNumber>) {
+        if let Some(last_batch) = last_batch {
+            self.occupancy.settle(last_batch);
+            self.holdings.forget_freed(last_batch);
+        }
         self.holdings.poll_now();
     }
 

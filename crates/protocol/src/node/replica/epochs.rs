@@ -34,7 +34,7 @@ impl Membership {
     fn end_epoch(&mut self, shared: &mut Shared, ending: Option<&Ending>) -> io::Result<CutNumber> {
         let mut without_events = None;
         if let Some(Ending { last: Some(cut), is_abridged, .. }) = ending.filter(|_| self.role.is_active) {
-            if self.applier.latest.cut().is_none_or(|had| had.number < cut.number)
+            if self.applier.tail.latest().is_none_or(|had| had.number < cut.number)
                 && cut.number > self.applier.metadata.cut
             {
                 tracing::info!(cut = %cut.number, "applying the last cut of an epoch that ended without this node");
@@ -78,6 +78,7 @@ impl Replica {
             }
         }
         membership.applier.grants_keys = false;
+        membership.applier.tail.stop_after_this_cut();
         membership.finish_cuts(shared)?;
         membership.images.date_reserved(membership.role.map.began, membership.applier.metadata.cut);
         Ok(())
@@ -223,9 +224,17 @@ impl Replica {
         handed.into_iter().for_each(|(_, handed)| recovery.install(&role, &applier.tables, handed));
         images.in_place.begin(role.map.began, &recovery.shards_for_images(&role));
         shared.time_cuts_under(&role.map);
-        let closed = role.map.began;
-        self.membership =
-            Some(Membership { role, applier, log, images, recovery, serving: None, closed, previewed: None });
+        let settled = role.map.began;
+        self.membership = Some(Membership {
+            role,
+            applier,
+            log,
+            images,
+            recovery,
+            serving: None,
+            settled,
+            previewed: None,
+        });
         Ok(())
     }
 

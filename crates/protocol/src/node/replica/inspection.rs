@@ -10,7 +10,7 @@ use crate::wire::log::Entry;
 
 impl Replica {
     pub fn held_cuts(&self) -> impl Iterator<Item = &Cut> {
-        self.membership.iter().flat_map(|it| it.applier.latest.cut())
+        self.membership.iter().flat_map(|it| it.applier.tail.cuts())
     }
 
     pub fn replay_logged(&self, place: Place, slot: &mut [u64]) {

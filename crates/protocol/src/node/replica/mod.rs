@@ -54,8 +54,8 @@ struct Membership {
     images: Images,
     recovery: Recovery,
     serving: Option<Serving>,
-    /// The last cut that the sequencer's probes have shown to have closed, or else the last before this epoch.
-    closed: CutNumber,
+    /// The last cut that the sequencer's probes have shown to have settled, or else the last before this epoch.
+    settled: CutNumber,
     /// The last cut of this epoch that was too large for the configuration store.
     previewed: Option<Cut>,
 }
@@ -109,7 +109,7 @@ impl Membership {
 
     /// The last cut that every active member is known to have, so that not even a salvage can lose it.
     fn last_safe_cut(&self) -> CutNumber {
-        self.closed.max(self.applier.latest.cut().map_or(self.closed, |cut| CutNumber(cut.number.0 - 1)))
+        self.settled.max(self.applier.tail.latest().map_or(self.settled, |cut| cut.settled))
     }
 }
 
@@ -155,7 +155,7 @@ impl Replica {
     /// The last cut that it has made, stored or applied.
     pub fn latest_cut(&self) -> Option<CutNumber> {
         let applier = &self.membership.as_ref()?.applier;
-        Some(applier.latest.cut().map_or(applier.metadata.cut, |cut| cut.number))
+        Some(applier.tail.latest().map_or(applier.metadata.cut, |cut| cut.number))
     }
 
     pub fn sequencer(&mut self) -> Option<&mut Sequencer> {
@@ -302,7 +302,7 @@ impl Replica {
         let (tables, mut room_bytes) = (&applier.tables, LOG_RESPONSE_BYTES);
         let is_news = request.table_changes.is_some_and(|known| known < tables.changes);
         if is_news && applier.tables_changed_in > safe {
-            return not_now("the tables have changed in a cut that has yet to close");
+            return not_now("the tables have changed in a cut that has yet to settle");
         }
         let piece = |cursor: log::Cursor, room_bytes: &mut u64| {
             let exists = cursor.shard.index() < role.map.shards.len();
@@ -323,9 +323,9 @@ impl Replica {
     /// what it has, and must keep it.
     pub fn trim(&mut self, floors: &Floors) {
         if !self.is_sealed()
-            && let Some(Membership { role, log, images, closed, .. }) = &mut self.membership
+            && let Some(Membership { role, log, images, settled, .. }) = &mut self.membership
         {
-            *closed = floors.closed.max(*closed);
+            *settled = floors.closed.max(*settled);
             log.trim(role, floors);
             images.trim(floors);
             if log.bytes + images.bytes() >= self.settings.log_bytes / 2 {
@@ -409,7 +409,7 @@ impl Replica {
 
     /// The latest cut of its epoch that it holds, if it is active.
     pub fn held_cut(&self) -> Option<&Cut> {
-        self.membership.as_ref().filter(|it| it.role.is_active)?.applier.latest.cut()
+        self.membership.as_ref().filter(|it| it.role.is_active)?.applier.tail.latest()
     }
 
     /// The metadata as it will be after the epoch's `last` cut, if this node has all the cuts before that.

@@ -1,4 +1,5 @@
 //! Tells the writers what a closed cut has of theirs, in memory that they READ: their last batch, and the combiner's outcomes.
+//! When the cut has settled it tells them that too, since they may then use its batches' places again (D5).
 
 use super::sessions::Sessions;
 use crate::model::ids::WriterId;
@@ -49,6 +50,15 @@ impl Acknowledgements {
             let last_batch = metadata.sessions[&writer_id].1.last_batch;
             let words = control::acknowledgement_words(last_batch, watched.outcomes_issued);
             self.control.write_words(control::acknowledgement(writer_id), &words);
+        }
+    }
+
+    /// The cuts settle in order. A writer that has left in this one or a later has no more use for the news.
+    pub fn settle(&mut self, cut: &Cut, sessions: &mut Sessions) {
+        for advance in &cut.advances {
+            if sessions.get_mut(advance.writer_id).is_some_and(|watched| watched.joined_in < cut.number) {
+                self.control.store(control::settled(advance.writer_id), advance.batch.0);
+            }
         }
     }
 }

@@ -27,16 +27,17 @@ pub struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
+    /// `settled` is the last cut that has, if that is of this epoch.
     pub fn new(
         role: &Role,
         metadata: &'a mut Metadata,
         combiner: &'a mut Combiner,
         arbiter: &'a mut Arbiter,
-        is_first: bool,
+        settled: Option<CutNumber>,
     ) -> Draft<'a> {
         // With fewer than three witnesses the last cut is only repeated, which shows that this epoch still stands.
         let number = if role.map.makes_cuts() { metadata.cut.next() } else { metadata.cut };
-        let cut = Cut { number, ..Cut::default() };
+        let cut = Cut { number, settled: settled.unwrap_or(role.map.began), ..Cut::default() };
         Draft {
             cut,
             posts: Tallying::default(),
@@ -45,7 +46,7 @@ impl<'a> Draft<'a> {
             metadata,
             combiner,
             arbiter,
-            is_first,
+            is_first: settled.is_none() && role.map.makes_cuts(),
             has_edits: false,
         }
     }

@@ -1,6 +1,6 @@
 //! The sequencer makes cuts out of the writers' ready lines, one at a time. Only a crowd of writers waits for a timer (`policy`).
 //!
-//! This file drafts a cut, opens and closes it. `sessions` watches the writers and takes their batches, once `imaging` allows that.
+//! This file drafts a cut, opens, closes and settles it. `sessions` watches the writers and takes their batches, once `imaging` allows that.
 //! `commands` carries out clients' orders, `spreading` has the members store and apply a cut, and `acknowledgements` tells the writers.
 
 mod acknowledgements;
@@ -31,10 +31,12 @@ use crate::wire::tags::Label;
 use acknowledgements::Acknowledgements;
 use commands::{Commands, Owed};
 use draft::Draft;
+use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
 use policy::least_cut_interval;
 use sessions::Sessions;
 use spreading::Spreading;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -57,8 +59,10 @@ pub struct Sequencer {
     acknowledgements: Acknowledgements,
     spreading: Spreading,
     open: Option<OpenCut>,
-    /// The last cut that has closed, if that is of this epoch.
-    closed: Option<CutNumber>,
+    /// D8: what callers are to be told when these cuts have settled.
+    unsettled_responses: VecDeque<(CutNumber, RpcId, Response)>,
+    /// The last cut that has settled, if that is of this epoch.
+    settled: Option<CutNumber>,
     /// No cut is drafted before this.
     next_draft: Time,
 }
@@ -85,7 +89,8 @@ impl Sequencer {
             acknowledgements,
             spreading: Spreading::new(role),
             open: None,
-            closed: None,
+            unsettled_responses: VecDeque::new(),
+            settled: None,
             next_draft: Time::ZERO,
         })
     }
@@ -109,9 +114,10 @@ impl Sequencer {
         self.sessions.count() as u64
     }
 
-    /// The last cut that has closed, if that is of this epoch. Every serving replica has applied it.
+    /// The last cut that has settled, if that is of this epoch. Every serving replica has applied it.
     pub fn settled_in_epoch(&self) -> Option<CutNumber> {
-        self.closed
+        self.settled
+            .map(|it| if Rule::D8.holds() { it } else { CutNumber(self.control.load(control::CLOSED)) })
     }
 
     /// Whether the configuration store is known to record that `cluster` is in use.
@@ -139,7 +145,8 @@ impl Sequencer {
     pub fn resign(self, shared: &mut Shared) {
         self.sessions.end();
         let owed = self.open.into_iter().flat_map(|open| open.owed).map(|(rpc, _)| rpc);
-        for rpc in owed.chain(self.commands.into_callers()) {
+        let unsettled = self.unsettled_responses.into_iter().map(|(_, rpc, _)| rpc);
+        for rpc in unsettled.chain(owed).chain(self.commands.into_callers()) {
             shared.respond(rpc, &Response::NotNow("the map is changing".into()));
         }
     }
@@ -160,7 +167,9 @@ impl Sequencer {
         if !applier.is_applying() {
             shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
         }
+        self.settle(shared, role);
         self.close(shared, role, applier);
+        self.settle(shared, role);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
         if self.open.is_none() && shared.is_due(self.next_draft) {
             self.open = self.open_next(shared, role);
@@ -186,7 +195,7 @@ impl Sequencer {
         {
             shared.wake = shared.now;
         }
-        self.arbiter.drive(shared, role, outbox, self.closed);
+        self.arbiter.drive(shared, role, outbox, self.settled);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
         self.sessions.imaging.drive(shared, role, outbox);
         if self.open.is_none() && self.combiner.has_ready_batch() {
@@ -203,13 +212,14 @@ impl Sequencer {
 
     /// Whether this epoch makes cuts, and has yet to close one.
     fn is_before_first_cut(&self, role: &Role) -> bool {
-        self.closed.is_none() && role.map.makes_cuts()
+        self.settled.is_none() && role.map.makes_cuts()
     }
 
     /// Drafts the next cut, and opens it if there is any call for one.
     fn open_next(&mut self, shared: &mut Shared, role: &Role) -> Option<OpenCut> {
-        let is_first = self.is_before_first_cut(role);
-        let mut draft = Draft::new(role, &mut self.metadata, &mut self.combiner, &mut self.arbiter, is_first);
+        let mut draft =
+            Draft::new(role, &mut self.metadata, &mut self.combiner, &mut self.arbiter, self.settled);
+        let is_first = draft.is_first;
         if is_first && let Some(leap) = draft.metadata.leap_to(role.map.epoch.0 / LEAP) {
             draft.record(leap);
         }
@@ -236,8 +246,8 @@ impl Sequencer {
 
     /// Closes the open cut, if it may. Its updates are then acknowledged, and reads return its state.
     fn close(&mut self, shared: &mut Shared, role: &Role, applier: &Applier) {
-        let is_first = self.closed.is_none();
-        let Some(cut) = self.spreading.close(applier) else { return };
+        let is_first = self.settled.is_none();
+        let Some(cut) = self.spreading.close(role, applier, is_first) else { return };
         let OpenCut { began, made, owed } = self.open.take().expect("only the open cut closes");
         shared.totals.cuts.note(shared.now - made);
         shared.strain.note_cut_closed(shared.now);
@@ -251,12 +261,41 @@ impl Sequencer {
         for (writer_id, wait) in self.combiner.expected_waits(shared.now) {
             self.control.store(control::expected_wait(writer_id), 1 + wait.as_micros() as u64);
         }
-        self.acknowledgements.issue(&cut, &self.metadata, &mut self.sessions);
+        self.acknowledgements.issue(cut, &self.metadata, &mut self.sessions);
         self.combiner.cut_closed(self.metadata.sessions[&COMBINER_ID].1.last_batch);
         self.sessions.cut_closed(shared.now, began);
-        self.closed = Some(cut.number).filter(|_| role.map.makes_cuts());
+        let number = cut.number;
         for (rpc, owed) in owed {
-            let mut response = owed.pay(role, &self.metadata);
+            let (awaits_settling, response) = (owed.awaits_settling(), owed.pay(role, &self.metadata));
+            if awaits_settling {
+                self.unsettled_responses.push_back((number, rpc, response));
+            } else {
+                shared.respond(rpc, &response);
+            }
+        }
+        if !Rule::D8.holds() {
+            self.count_everywhere(shared, number);
+        }
+    }
+
+    /// Lets go of what the cuts needed that every active member has now applied.
+    fn settle(&mut self, shared: &mut Shared, role: &Role) {
+        while let Some(cut) = self.spreading.take_settled() {
+            self.settled = Some(cut.number).filter(|_| role.map.makes_cuts());
+            if role.lagging_max > 0 {
+                self.acknowledgements.settle(&cut, &mut self.sessions);
+            }
+            self.sessions.cut_settled(shared.now);
+            self.count_everywhere(shared, cut.number);
+            let combiners = cut.advances.iter().find(|advance| advance.writer_id == COMBINER_ID);
+            self.combiner.cut_settled(combiners.map(|advance| advance.batch));
+        }
+    }
+
+    /// D8: joins, evictions and pins count only when every active member has applied them.
+    fn count_everywhere(&mut self, shared: &mut Shared, settled: CutNumber) {
+        self.sessions.let_go(settled);
+        while let Some((_, rpc, mut response)) = self.unsettled_responses.pop_front_if(|it| it.0 <= settled) {
             if let Response::Joined {
                 writer_id,
                 incarnation,

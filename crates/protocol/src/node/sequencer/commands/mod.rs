@@ -61,6 +61,12 @@ pub enum Owed {
 }
 
 impl Owed {
+    /// D8: whether its caller goes on to any member, which must have applied the cut: with a key, for a snapshot, or to
+    /// find its last session's locks stale.
+    pub fn awaits_settling(&self) -> bool {
+        matches!(self, Owed::Snapshot(_) | Owed::WriterId { .. } | Owed::Account(_))
+    }
+
     /// `metadata` is that after the cut which has just closed.
     pub fn pay(self, role: &Role, metadata: &Metadata) -> Response {
         match self {

@@ -14,7 +14,7 @@ use super::imaging::Imaging;
 use crate::Time;
 use crate::map::Opened;
 use crate::model::activity::Eviction;
-use crate::model::ids::{BatchNumber, Incarnation, TableId, WriterId};
+use crate::model::ids::{BatchNumber, CutNumber, Incarnation, TableId, WriterId};
 use crate::model::limits::{COMBINER_ID, WRITERS_MAX};
 use crate::model::metadata::{Advance, Event};
 use crate::model::update::Outcome;
@@ -30,7 +30,7 @@ use farline_verbs::Region;
 use farline_verbs::rules::Rule;
 use room::Room;
 use settling::Settling;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use watched::Watched;
@@ -46,14 +46,15 @@ pub struct Sessions {
     room: Room,
     settling: Settling,
     evictions: Evictions,
-    /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed, since until then a
+    /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has settled, since until then a
     /// member may have yet to apply its last batches.
     standing: BTreeSet<Incarnation>,
-    /// The evicted ones among those.
-    leaving: Vec<Incarnation>,
-    /// A clock that runs only while cuts close.
+    /// The evicted ones among those, each with that cut.
+    leaving: VecDeque<(CutNumber, Incarnation)>,
+    /// A clock that runs only while cuts settle. A writer is not to blame for a lock that a laggard has yet to free.
     running: Duration,
     last_closed_at: Time,
+    last_settled_at: Time,
     /// Whether some member's log is full, so that no further batch is taken.
     is_throttled: bool,
     /// The writer at whose line it next looks ahead.
@@ -72,9 +73,10 @@ impl Sessions {
             settling: Settling::default(),
             evictions: Evictions::default(),
             standing: BTreeSet::new(),
-            leaving: Vec::new(),
+            leaving: VecDeque::new(),
             running: Duration::ZERO,
             last_closed_at: now,
+            last_settled_at: now,
             is_throttled: false,
             next_look: WriterId::default(),
         }
@@ -165,7 +167,7 @@ impl Sessions {
         }
         let is_arbiter_free = !draft.combiner.has_decided_on_bounded() && !draft.arbiter.is_behind();
         if is_arbiter_free {
-            draft.arbiter.note_progress(draft.cut.number);
+            draft.arbiter.note_progress(draft.cut.number, draft.cut.settled);
         }
         let silent = self.take_ready_lines(shared, draft);
         // B5: the combiner has a turn at the bounded counters when every writer has had one.
@@ -209,12 +211,19 @@ impl Sessions {
 
     pub fn cut_closed(&mut self, now: Time, made: Time) {
         self.room.note_cut(now - made);
+        self.last_closed_at = now;
+    }
+
+    pub fn cut_settled(&mut self, now: Time) {
         // No writer is to blame for its locks while a spare holds its batches up.
         let until = self.imaging.awaited_since().map_or(now, |since| now.min(since + CUT_TIME_MAX));
-        self.running += until.saturating_sub(self.last_closed_at).min(CUT_TIME_MAX);
-        self.last_closed_at = now;
-        // R8: their locks are stale from now on.
-        for evicted in self.leaving.drain(..) {
+        self.running += until.saturating_sub(self.last_settled_at).min(CUT_TIME_MAX);
+        self.last_settled_at = now;
+    }
+
+    /// R8: the locks of the writers that were evicted up to this cut are stale from now on.
+    pub fn let_go(&mut self, cut: CutNumber) {
+        while let Some((_, evicted)) = self.leaving.pop_front_if(|(evicted_in, _)| *evicted_in <= cut) {
             self.standing.remove(&evicted);
             self.control.store(control::evicted(evicted), evicted.0);
         }
@@ -250,7 +259,7 @@ impl Sessions {
         self.standing.insert(incarnation);
         self.free_ids.remove(&writer_id);
         let last = previous.and_then(|previous| draft.metadata.departed.last_batch(previous));
-        let mut watched = Watched::new(now, self.running, incarnation, previous);
+        let mut watched = Watched::new(now, self.running, (incarnation, draft.cut.number), previous);
         watched.may_be_far = last == Some(BatchNumber(0));
         self.writers.insert(writer_id, watched);
         Ok(Session { writer_id, incarnation })
@@ -263,7 +272,7 @@ impl Sessions {
             self.imaging.forget(writer_id);
             draft.combiner.abandon(incarnation);
             draft.record(Event::Evict(writer_id));
-            self.leaving.push(incarnation);
+            self.leaving.push_back((draft.cut.number, incarnation));
             if !Rule::R8.holds() {
                 self.standing.remove(&incarnation);
             }

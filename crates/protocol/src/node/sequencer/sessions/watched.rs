@@ -3,7 +3,7 @@
 use super::petitions::Docket;
 use crate::Time;
 use crate::model::activity::Statistics;
-use crate::model::ids::Incarnation;
+use crate::model::ids::{CutNumber, Incarnation};
 use crate::timing::{PATIENCE, READY_AGE_MAX};
 use crate::wire::heartbeat::Heartbeat;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use std::time::Duration;
 #[derive(Debug)]
 pub struct Watched {
     pub incarnation: Incarnation,
+    pub joined_in: CutNumber,
     /// The incarnation before, until the writer shows that it has been told what became of that.
     pub(super) previous: Option<Incarnation>,
     has_rejoined: bool,
@@ -42,11 +43,12 @@ impl Watched {
     pub(super) fn new(
         now: Time,
         running: Duration,
-        incarnation: Incarnation,
+        (incarnation, joined_in): (Incarnation, CutNumber),
         previous: Option<Incarnation>,
     ) -> Watched {
         Watched {
             incarnation,
+            joined_in,
             previous,
             has_rejoined: previous.is_some(),
             may_be_far: false,

@@ -67,7 +67,7 @@ impl Storing {
         }
     }
 
-    /// Returns whether the cut can no longer be lost. In a small cluster, the other members are sent it
+    /// Returns whether the cut can no longer be lost. In a small cluster, the members that `keep_up` are sent it
     /// together with the witnesses.
     pub fn drive(
         &mut self,
@@ -76,6 +76,7 @@ impl Storing {
         applier: &mut Applier,
         outbox: &mut Outbox,
         cut: &Cut,
+        keeps_up: impl Fn(MemberIndex) -> bool,
     ) -> bool {
         let is_new = self.phase == Phase::Preview && self.undone == 0;
         if is_new {
@@ -100,7 +101,7 @@ impl Storing {
             // The others can plan the cut meanwhile. Nothing depends on that, so their responses are ignored.
             let serial = shared.serials.take(purpose::STORE);
             let others = role.map.active().filter(|member| !role.map.witnesses().contains(member));
-            others.for_each(|member| send(serial, member));
+            others.filter(|&member| keeps_up(member)).for_each(|member| send(serial, member));
         }
         false
     }

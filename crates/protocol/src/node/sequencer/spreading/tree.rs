@@ -1,7 +1,7 @@
 //! In a very large cluster most members get each cut from the [head](crate::node::branch) of their *branch*.
 //!
-//! This only saves the sequencer messages. A member of which no head gives good news in time is asked directly.
-//! So no promise and no time bound depends on a head.
+//! This only saves the sequencer messages. A member of which no head gives good news in time is asked directly, until it
+//! has caught up. So no promise and no time bound depends on a head.
 
 use crate::Time;
 use crate::model::ids::MemberIndex;
@@ -12,6 +12,7 @@ use crate::wire::message::{self, CutMessage, Request};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
 use farline_verbs::sizes::TREE_MIN;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A head has so many times as long as they usually take, and no longer than this.
@@ -22,6 +23,7 @@ const PATIENCE_MAX: Duration = Duration::from_millis(150);
 #[derive(Debug)]
 struct Errand {
     serial: u32,
+    position: usize,
     sent: Time,
     members: Vec<MemberIndex>,
 }
@@ -29,14 +31,16 @@ struct Errand {
 #[derive(Debug)]
 struct Branch {
     members: Vec<MemberIndex>,
+    /// It stays while it has errands, so that the cuts reach each member in order.
     head: MemberIndex,
     successor: Option<MemberIndex>,
-    errand: Option<Errand>,
+    errands: VecDeque<Errand>,
 }
 
-/// What has become of the open cut in one branch.
+/// What has become of the cut at this `position` in the epoch.
 #[derive(Debug)]
 pub struct Report {
+    pub position: usize,
     pub applied: Vec<MemberIndex>,
     /// These are now to be asked directly.
     pub left: Vec<MemberIndex>,
@@ -58,23 +62,37 @@ impl Tree {
             members: members.to_vec(),
             head: members[0],
             successor: None,
-            errand: None,
+            errands: VecDeque::new(),
         };
         let branches = members.chunks(members.len().isqrt().max(1)).map(branch).collect();
         Tree { branches, usual: PATIENCE_MAX / PATIENCE_RATIO }
     }
 
-    /// Sends the heads a cut that may be applied, and returns the members that are to get it from them.
+    /// Sends the heads a cut that may be applied, for the members that have all earlier ones or are getting those from the
+    /// same head. Returns these.
     pub fn spread(
         &mut self,
         shared: &mut Shared,
         role: &Role,
         outbox: &mut Outbox,
-        cut: &Cut,
+        (position, cut): (usize, &Cut),
+        has_caught_up: impl Fn(MemberIndex) -> bool,
     ) -> Vec<MemberIndex> {
         let mut all = Vec::new();
-        for (index, Branch { members, head, successor, errand }) in self.branches.iter_mut().enumerate() {
-            *head = successor.take().filter(|it| members.contains(it)).unwrap_or(*head);
+        for (index, Branch { members, head, successor, errands }) in self.branches.iter_mut().enumerate() {
+            let last = errands.back().filter(|last| last.position + 1 == position);
+            let follows = |member: &MemberIndex| last.is_some_and(|last| last.members.contains(member));
+            let members =
+                Vec::from_iter(members.iter().copied().filter(|it| has_caught_up(*it) || follows(it)));
+            let Some(&any) = members.first() else { continue };
+            if errands.is_empty() {
+                *head = successor
+                    .take()
+                    .into_iter()
+                    .chain([*head])
+                    .find(|it| members.contains(it))
+                    .unwrap_or(any);
+            }
             let serial = shared.serials.take(purpose::SPREAD);
             let request = Request::Spread(CutMessage::new(&role.map, cut.clone()), members.clone());
             outbox.priority_rpc(
@@ -82,8 +100,8 @@ impl Tree {
                 tags::tag(purpose::SPREAD, serial, index),
                 &message::encode(&request),
             );
-            all.extend(&*members);
-            *errand = Some(Errand { serial, sent: shared.now, members: members.clone() });
+            all.extend(&members);
+            errands.push_back(Errand { serial, position, sent: shared.now, members });
         }
         all
     }
@@ -91,7 +109,8 @@ impl Tree {
     /// Takes a head's answer, which names the members that have `applied` its cut, the quickest first.
     pub fn on_response(&mut self, now: Time, label: Label, applied: &[MemberIndex]) -> Option<Report> {
         let branch = self.branches.get_mut(label.part)?;
-        let Errand { sent, members, .. } = branch.errand.take_if(|errand| errand.serial == label.serial)?;
+        let index = branch.errands.iter().position(|errand| errand.serial == label.serial)?;
+        let Errand { position, sent, members, .. } = branch.errands.remove(index)?;
         if applied.is_empty() {
             branch.depose_head();
         } else {
@@ -100,15 +119,16 @@ impl Tree {
             self.usual = (15 * self.usual + (now - sent)) / 16;
         }
         let (applied, left): (_, Vec<_>) = members.into_iter().partition(|member| applied.contains(member));
-        Some(Report { applied, left })
+        branch.errands.iter_mut().for_each(|errand| errand.members.retain(|member| !left.contains(member)));
+        Some(Report { position, applied, left })
     }
 
     /// Gives up on the heads that are overdue, and returns the members that are now to be asked directly.
     pub fn take_overdue(&mut self, shared: &mut Shared) -> Vec<MemberIndex> {
         let (patience, mut left) = ((PATIENCE_RATIO * self.usual + MARGIN).min(PATIENCE_MAX), Vec::new());
         for branch in &mut self.branches {
-            if let Some(errand) = branch.errand.take_if(|errand| shared.is_due(errand.sent + patience)) {
-                left.extend(errand.members);
+            if branch.errands.front().is_some_and(|oldest| shared.is_due(oldest.sent + patience)) {
+                left.extend(branch.errands.drain(..).flat_map(|errand| errand.members));
                 branch.depose_head();
                 self.usual = (15 * self.usual + patience) / 16;
             }
