@@ -13,6 +13,7 @@ mod exit;
 mod export;
 mod files;
 mod get;
+mod group;
 mod into;
 mod keyed;
 mod load;
@@ -64,6 +65,8 @@ enum Command {
     Top(top::Arguments),
     /// Create, grow, rename, list, describe or drop tables
     Table(table::Arguments),
+    /// List the groups of workers, and see whom each is waiting for
+    Group(group::Arguments),
     /// Print records from one committed state
     Get(get::Arguments),
     /// Change records as one step, if some conditions hold
@@ -165,6 +168,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => status::run(arguments),
         Command::Top(arguments) => top::run(arguments),
         Command::Table(arguments) => table::run(arguments),
+        Command::Group(arguments) => group::run(arguments),
         Command::Get(arguments) => get::run(arguments),
         Command::Update(arguments) => return update::run(arguments),
         Command::Load(arguments) => load::run(arguments),

@@ -76,6 +76,7 @@ pub struct Generation {
     pub guard: Table,
     /// In a member's record, its signs of life. In the barrier's, the arrivals.
     pub count: Field<u64>,
+    /// In a member's record, how many meetings it has come to.
     pub calls: Field<u64>,
     pub words: Field<u64>,
     pub mail: Option<Table>,

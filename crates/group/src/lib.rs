@@ -34,6 +34,7 @@
 //! | `ledger`, `keys`, `queue` | changes that happen once, however often their work is done |
 //! | `heart`, `watch`, `change` | the member's thread, which beats, finds losses, and opens the next generation |
 //! | `roster`, `generation`, `tables`, `ownership`, `pages` | what the store holds |
+//! | `progress` | how a group is getting on, for an operator |
 //! | `patience` | how often a member that waits looks |
 
 mod change;
@@ -52,6 +53,7 @@ mod ownership;
 mod pages;
 mod patience;
 mod plan;
+mod progress;
 mod queue;
 mod reduce;
 mod roster;
@@ -66,6 +68,7 @@ pub use group::{Group, View};
 pub use kept::Kept;
 pub use ledger::Applied;
 pub use plan::{Plan, Policy};
+pub use progress::{Progress, State};
 pub use reduce::{Operation, Reducible};
 pub use roster::{Cause, Loss};
 pub use stages::STATE_BYTES_MAX;

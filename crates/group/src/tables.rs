@@ -160,6 +160,13 @@ fn agree(
     Err(Error::Invalid(format!("{} is damaged", roster.table.name())))
 }
 
+/// The roster and the board.
+fn find_both(listing: &Listing, name: &str) -> Result<(Roster, Table)> {
+    let gone = || Error::NoSuchTable(format!("{name}/{ROSTER}"));
+    let find = |purpose| listing.find(purpose).ok().flatten().ok_or_else(gone);
+    Ok((Roster::new(find(ROSTER)?)?, find(BOARD)?))
+}
+
 impl Tables {
     pub fn create(client: &mut Client, name: &str, inputs: &[u8], plan: &Plan) -> Result<()> {
         check_name("a group", name)?;
@@ -174,11 +181,16 @@ impl Tables {
 
     pub fn open(client: &mut Client, name: &str, inputs: &[u8]) -> Result<Tables> {
         check_name("a group", name)?;
-        let (listing, gone) =
-            (Listing::take(client, name)?, || Error::NoSuchTable(format!("{name}/{ROSTER}")));
-        let find = |purpose| listing.find(purpose).ok().flatten().ok_or_else(gone);
-        let (roster, board) = (Roster::new(find(ROSTER)?)?, find(BOARD)?);
+        let (roster, board) = find_both(&Listing::take(client, name)?, name)?;
         Ok(Tables { name: name.into(), plan: agree(client, name, &roster, inputs, None)?, roster, board })
+    }
+
+    /// For one who only looks on, and knows no inputs.
+    pub fn among(client: &mut Client, all: &[Table], name: &str) -> Result<Tables> {
+        let (roster, board) = find_both(&Listing::among(all, name), name)?;
+        let (plan, _) =
+            roster.charter(client)?.ok_or_else(|| Error::NoSuchTable(roster.table.name().into()))?;
+        Ok(Tables { name: name.into(), plan, roster, board })
     }
 
     pub fn names(client: &mut Client) -> Result<Vec<String>> {

@@ -7,6 +7,7 @@ mod faults;
 mod fence;
 mod job;
 mod keyed;
+mod listing;
 mod loops;
 mod membership;
 mod ownership;
