@@ -280,12 +280,11 @@ fn layouts() -> Vec<String> {
     let mut outbox = Outbox::default();
     posts.post(MemberIndex(0), writer_id, batch, &mut outbox.request(Peer(0), Key(0), Tag(0)));
 
-    let mut entry = Vec::new();
-    log::push_entry(
-        &mut entry,
+    let mut entry = log::ChunkMaker::default();
+    entry.push(
         CutNumber(9),
         (shape.table, 640),
-        LastPins { pinned: Some(CutNumber(2)), lasting: Some(CutNumber(1)) },
+        &LastPins { pinned: Some(CutNumber(2)), lasting: Some(CutNumber(1)) },
         |runs| runs.extend([1, 2, 3]),
     );
 
@@ -311,7 +310,7 @@ fn layouts() -> Vec<String> {
         ),
         words(&statistics.ready_line(writer, batch, 3, heartbeat.to_words())),
         words(&control::acknowledgement_words(batch, 3)),
-        format!("{entry:?}"),
+        format!("{:?}", entry.bytes()),
         words(&[Digest::term(&[1, 2, 3])]),
         words(&message::encode(&(300u32, "text", Some(1.5)))),
     ]

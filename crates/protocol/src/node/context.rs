@@ -228,7 +228,7 @@ pub struct Duty {
     pub leads: bool,
     /// Readers may come to it, so it keeps the recent versions.
     pub is_read: bool,
-    /// It keeps it for the shard's followers, or for want of a third replica.
+    /// It keeps it for the shard's followers, for want of a third replica, or for members that lag (E5).
     pub logs: bool,
 }
 
@@ -263,12 +263,12 @@ pub struct Role {
 
 impl Role {
     pub fn new(map: Arc<Map>, me: MemberIndex, outbox: &mut Outbox) -> Role {
-        let is_any_replica_read = map.laggards_max() > 0;
+        let (is_any_replica_read, lagging_max) = (map.laggards_max() > 0, map.lagging_max());
         let duty = |placement: &Placement| Duty {
             serves: placement.serving().contains(&me),
             leads: placement.holders[0] == me,
             is_read: placement.holders[0] == me || (is_any_replica_read && placement.serving().contains(&me)),
-            logs: placement.holders.contains(&me) && placement.is_logged(),
+            logs: placement.holders.contains(&me) && (placement.is_logged() || lagging_max > 0),
         };
         let duties: Vec<_> = map.shards.iter().map(duty).collect();
         Role {
@@ -276,7 +276,7 @@ impl Role {
             is_active: map.is_active(me),
             takes_updates: map.takes_updates(),
             is_large: map.is_large(),
-            lagging_max: map.lagging_max(),
+            lagging_max,
             short_shards: map.short_shards(),
             shard_count: map.shards_of(me).count() as u64,
             logged: map.shard_ids().filter(|shard| duties[shard.index()].logs).collect(),

@@ -5,7 +5,7 @@ use super::plan::{CutWork, Plan, Planned};
 use crate::model::ids::{Incarnation, ShardId};
 use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::node::store::Store;
-use crate::wire::log;
+use crate::wire::log::ChunkMaker;
 use std::ops::Range;
 
 /// A shard's part of a large cut is logged in chunks of about this size.
@@ -28,7 +28,7 @@ pub struct Lane {
     pub done: Option<usize>,
     slot: Vec<u64>,
     /// By shard: the entries that it has logged of this cut, but for those in `full`.
-    logged: Vec<Vec<u8>>,
+    logged: Vec<ChunkMaker>,
     full: Vec<(ShardId, Vec<u8>)>,
 }
 
@@ -78,15 +78,15 @@ impl Lane {
 
     /// Sets aside the changes to those of these records whose shards this node logs.
     fn log(&mut self, work: &CutWork, records: Range<usize>) {
-        self.logged.resize_with(work.role.map.shards.len(), Vec::new);
+        self.logged.resize_with(work.role.map.shards.len(), ChunkMaker::default);
         for record in &self.plan.records()[records] {
             if work.role.duty(record.shard).logs && record.has_edits() {
-                let (Store { shape, pinned, .. }, bytes) =
+                let (Store { shape, pinned, .. }, chunk) =
                     (&work.stores[usize::from(record.store)], &mut self.logged[record.shard.index()]);
                 let push_runs = |runs: &mut _| self.plan.push_runs(work.gathered.bytes(), record, runs);
-                log::push_entry(bytes, work.cut, (shape.table, record.offset), *pinned, push_runs);
-                if bytes.len() >= CHUNK_BYTES {
-                    self.full.push((record.shard, std::mem::take(bytes)));
+                chunk.push(work.cut, (shape.table, record.offset), pinned, push_runs);
+                if chunk.bytes().len() >= CHUNK_BYTES {
+                    self.full.push((record.shard, take(chunk)));
                 }
             }
         }
@@ -94,11 +94,15 @@ impl Lane {
 
     /// Hands over what it has logged of the cut. Its own buffers keep their size.
     pub fn take_logged(&mut self) -> impl Iterator<Item = (ShardId, Vec<u8>)> {
-        let shards = self.logged.iter_mut().zip(0..).filter(|(bytes, _)| !bytes.is_empty());
-        self.full
-            .drain(..)
-            .chain(shards.map(|(bytes, shard)| (ShardId(shard), bytes.drain(..).as_slice().to_vec())))
+        let shards = self.logged.iter_mut().zip(0..).filter(|(chunk, _)| !chunk.bytes().is_empty());
+        self.full.drain(..).chain(shards.map(|(chunk, shard)| (ShardId(shard), take(chunk))))
     }
+}
+
+fn take(chunk: &mut ChunkMaker) -> Vec<u8> {
+    let bytes = chunk.bytes().to_vec();
+    chunk.clear();
+    bytes
 }
 
 /// Writes one record of a serving replica. `slot` is room for a copy of it.

@@ -104,3 +104,16 @@ fn a_full_log_on_a_member_that_has_fallen_silent_keeps_no_update_waiting() {
     rig.run(1000);
     assert_eq!(rig.activity(1).stall, None);
 }
+
+#[test]
+fn where_members_may_lag_every_holder_logs_a_calm_clusters_changes_until_they_have_settled() {
+    for (mut rig, holders) in [(Rig::going_round(8, Settings::default()), 3), (Rig::with_many_shards(8), 0)] {
+        let table = rig.create(1);
+        // The floors come with the probes.
+        rig.hold(|message| matches!(message.request(), Some(Request::Probe(_))));
+        rig.add(table);
+        assert_eq!((1..=8).filter(|&node| rig.activity(node).log_bytes > 0).count(), holders);
+        rig.release();
+        rig.run_until(500, |rig| (1..=8).all(|node| rig.activity(node).log_bytes == 0));
+    }
+}

@@ -5,7 +5,7 @@ use super::*;
 
 /// With the lag of node 4, they take over 10 s to copy.
 const RECORDS: u64 = 4000;
-const PER_UPDATE: u64 = 200;
+const PER_UPDATE: u64 = 500;
 const LOG_BYTES: u64 = 200_000;
 
 /// The updates so far, and what they add up to in each record.

@@ -237,7 +237,7 @@ fn an_update_commits_in_time_though_a_member_with_a_long_backlog_and_a_narrow_li
     let table = rig.create(16_384);
     let [slow, first, second] = three_partners(&rig);
     rig.freeze(slow);
-    (0..150).for_each(|_| rig.add(table));
+    (0..360).for_each(|_| rig.add(table));
     assert_eq!(rig.cause(slow), Some(Cause::Late));
     let allowance = Rc::new(Cell::new(0));
     let left = Rc::clone(&allowance);
@@ -261,7 +261,7 @@ fn an_update_commits_in_time_though_a_member_with_a_long_backlog_and_a_narrow_li
     let replayed_bytes = rig.activity(slow).totals.bytes_replayed;
     assert!(replayed_bytes > 1 << 20, "it has replayed only {replayed_bytes} bytes");
     rig.release();
-    rig.assert_reads(table, 151);
+    rig.assert_reads(table, 361);
 }
 
 /// The slow member has just been made active, and does not get the log that it needs.
