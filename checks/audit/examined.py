@@ -61,6 +61,28 @@ def lag(lab: Lab, _: Examiner, rounds: int = 10) -> None:
         lab.whole(active=lab.nodes < 32)
 
 
+def crash_ahead(lab: Lab, _: Examiner, rounds: int = 8) -> None:
+    """A holder of some shard stands still, with up to a third of all. The two others crash meanwhile."""
+    draws = random.Random(lab.seed)
+    for _round in range(rounds):
+        order = lab.ranks()
+        holders = draws.choice(lab.holders()[0])
+        laggard = draws.choice([host for host in holders if host != order[0]])
+        ahead = [host for host in holders if host != laggard]
+        others = [host for host in order[1:] if host not in holders]
+        behind = [laggard, *draws.sample(others, draws.randrange(lab.nodes // 3))]
+        lab.stop(*behind)
+        sleep(draws.choice([0.05, 0.15, 0.4, 0.8]))
+        for host in ahead:
+            wait = lab.watch()
+            lab.kill(host)
+            wait(draws.choice(LINES[:4]), draws.choice([0, 0, 0.3]))
+        lab.wake(*behind)
+        lab.whole(lab.nodes - len(ahead), active=False)
+        lab.start(*ahead)
+        lab.whole()
+
+
 def stop_and_restore(lab: Lab, examiner: Examiner) -> None:
     """`farline stop` under load, with a member that is slow or dies. The history must just go on."""
     draws = random.Random(lab.seed)
@@ -130,6 +152,10 @@ add("storm", lambda lab, _: storm(lab))
 add("held-faults", lambda lab, _: held_faults(lab), 300)
 add("stop", stop_and_restore, members=3, rows="D123")
 add("etcd-goes-back", etcd_goes_back, rows="D124")
+add("round-nine", lag, members=3, nodes=9, goes_round=True, local_clients=False)
+add("round-sixteen", lag, 500, nodes=16, goes_round=True, local_clients=False, rate=4000)
+add("round-ahead-eight", crash_ahead, nodes=8, goes_round=True, local_clients=False)
+add("round-ahead-twelve", crash_ahead, nodes=12, goes_round=True, local_clients=False, disorder="harsh")
 add("twenty", lag, 500, nodes=20, local_clients=False, rate=4000)
 add("forty", partial(lag, rounds=6), 300, 3, nodes=40, local_clients=False, rate=2000)
 add("hundred-and-thirty", partial(lag, rounds=4), 100, nodes=130, local_clients=False, loaders=0)

@@ -2,7 +2,8 @@
 """Audits the checkout in the current directory against the promises in promises.md. See README.md.
 
     run.py                 builds, runs the standard scenarios, and gives a verdict for each promise
-    run.py NAME[:SEED]...  the same for these scenarios; `all` is every one, and `examined` those with the examiner
+    run.py NAME[:SEED]...  the same for these scenarios; `all` is every one, `examined` those with the examiner,
+                           and `round` those that go round slow machines
     run.py --list          lists the scenarios
     run.py --build         only builds
 
@@ -56,7 +57,8 @@ def main(names):
     if names == ["--build"]:
         return build(checkout, work)
     names = list(scenarios.ALL) if names == ["all"] else names or [name for name, entry in scenarios.ALL.items() if entry[3]]
-    names = [each for name in names for each in ([it for it in scenarios.ALL if it.startswith("examined-")] if name == "examined" else [name])]
+    sets = {"examined": [it for it in scenarios.ALL if it.startswith("examined-")], "round": [it for it, entry in scenarios.ALL.items() if entry[2].get("goes_round")]}
+    names = [each for name in names for each in sets.get(name, [name])]
     if unknown := [name for name in names if name.split(":")[0] not in scenarios.ALL]:
         give_up(f"there is no scenario {unknown}")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # so that the lab is taken down

@@ -968,6 +968,10 @@ LINES = ["suspecting a member", "proposing an epoch", "sealed", "a map has opene
 @scenario("random-eight-nodes", 2, 6, nodes=8, standard=False, tables=True)
 @scenario("random-twelve-nodes", 2, 6, nodes=12, standard=False, tables=True)
 @scenario("random-sixteen-nodes", 2, 6, nodes=16, standard=False, tables=True)
+@scenario("round-random-nine", 2, 6, nodes=9, goes_round=True, standard=False, tables=True)
+@scenario("round-random-twelve", 2, 6, nodes=12, goes_round=True, standard=False, tables=True)
+@scenario("round-random-sixteen", 2, 6, nodes=16, goes_round=True, standard=False, tables=True, local_clients=False)
+@scenario("round-random-any", 5, 6, nodes=10, goes_round=True, envelope=False, standard=False, tables=True)
 @scenario("random-with-etcd", 2, 12, etcds=5, standard=False, tables=True)
 def at_random(lab, most_faulty, rounds):
     """Rounds of faults, many timed by a line in the logs. At most two nodes die in a round, and all is mended at its end.

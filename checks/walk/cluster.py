@@ -13,12 +13,16 @@ BACKGROUND = ThreadPoolExecutor(64)
 class Stalled(Exception):
     """The walk has run out of patience. That breaks no promise, if what was saved can still be had."""
 
+# A cluster of this size is founded to wait for all. A larger one goes round its slow machines.
+WAITING_SIZE = 8
+
 
 class Cluster:
     def __init__(self, members: list[Machine]) -> None:
         self.members = members
         self.name = ""
         self._size = len(members)
+        self._waits_for_all = len(members) == WAITING_SIZE
         self._commands: dict[Machine, str] = {}
         self._last_said: list[str] = []
         self._starts: dict[Machine, Future[Answer]] = {}
@@ -84,7 +88,8 @@ class Cluster:
         return self.is_well()
 
     def _start_command(self, machine: Machine) -> str:
-        return f"start --nodes {self._size} --data {machine.data} {OPTIONS}"
+        rules = " --wait-for-all" if self._waits_for_all else ""
+        return f"start --nodes {self._size} --data {machine.data} {OPTIONS}{rules}"
 
     def _run_start(self, machine: Machine) -> Answer:
         answer = machine.run(f'env GOMAXPROCS=1 "$FARLINE" {self._commands[machine]}')

@@ -21,7 +21,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--length", type=int, default=8, help="how many steps to draw")
     parser.add_argument("--seconds", type=float, default=1500, help="begin no step after this time")
     parser.add_argument("--steps", nargs="+", choices=steps.STEPS, metavar="STEP", help="take these instead")
-    parser.add_argument("--machines", type=int, choices=steps.SIZES, help="in place of the seed's number")
+    parser.add_argument(
+        "--machines", type=int, choices=[*steps.SIZES, 9, 10], help="in place of the seed's number"
+    )
     parser.add_argument(
         "--keep", type=Path, help="a folder for the record of requests and the machines' logs"
     )

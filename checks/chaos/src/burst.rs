@@ -45,6 +45,10 @@ pub enum Burst {
     WakeWhenLost,
     /// A node is added, and another drained
     AddAndDrain,
+    /// Up to a third of the nodes stand still for a moment, and ever others
+    Hiccups,
+    /// Two nodes are killed while up to a third of the others stand still, and so lack the latest updates
+    KillTwoAhead,
     /// A worker is killed
     KillWorker,
     /// A worker is stopped, and woken

@@ -8,6 +8,7 @@
 
 mod burst;
 mod conductor;
+mod hiccups;
 mod machines;
 mod nemesis;
 mod pages;
@@ -48,6 +49,8 @@ pub struct Settings {
     pub directory: Option<PathBuf>,
     /// How many nodes the temporary one has.
     pub nodes: usize,
+    /// Whether it is founded to wait for all.
+    pub waits_for_all: bool,
     /// For how long new faults begin.
     pub duration: Duration,
     /// The source of the faults and of the operations.
@@ -66,7 +69,7 @@ pub fn run(settings: &Settings, launcher: &Launcher) -> Result<Report> {
     let mut random = fastrand::Rng::with_seed(settings.seed);
     let mut machines = match &settings.directory {
         Some(directory) => Machines::adopt(&launcher.program, directory)?,
-        None => Machines::start(&launcher.program, settings.nodes)?,
+        None => Machines::start(&launcher.program, settings)?,
     };
     let bursts = Burst::possible(&settings.bursts, machines.network.is_some())?;
     let mut client = machines.client()?;

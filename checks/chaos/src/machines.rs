@@ -1,6 +1,6 @@
 //! The machines of a run: each may have a node, and one is spare. What the configuration store says of them.
 
-use crate::to_pid;
+use crate::{Settings, to_pid};
 use anyhow::{Context, Result, ensure};
 use farline::{Client, Options, Route};
 use farline_admin::local::{LocalCluster, Plan, Site};
@@ -42,8 +42,8 @@ pub struct Machines {
 }
 
 impl Machines {
-    pub fn start(program: &Path, nodes: usize) -> Result<Machines> {
-        let plan = Plan { nodes, disorder: Disorder::Harsh, ..Plan::default() };
+    pub fn start(program: &Path, &Settings { nodes, waits_for_all, .. }: &Settings) -> Result<Machines> {
+        let plan = Plan { nodes, waits_for_all, disorder: Disorder::Harsh, ..Plan::default() };
         let mut machines = Machines::new(LocalCluster::without_nodes(program, plan)?, Some(Network::new()))?;
         machines.machines.resize_with(nodes + 1, Machine::default);
         (0..nodes).try_for_each(|machine| machines.start_node(machine, false))?;

@@ -1,11 +1,11 @@
 //! Chooses the faults and carries them out, one burst at a time.
 //!
 //! A burst takes out at most two machines, and the next waits until there are three whole copies
-//! again and no member trails. So every promise applies throughout.
+//! again and no member trails. A node that only stalls for a moment is not among the two. So every promise applies throughout.
 
 use crate::machines::Machines;
 use crate::watcher::Spell;
-use crate::{Burst, Settings, now};
+use crate::{Burst, Settings, hiccups, now};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_admin::Admin;
 use farline_lab::Path;
@@ -136,6 +136,8 @@ impl Nemesis<'_> {
             Burst::Reset => return self.reset_links(),
             Burst::Stall => self.stall_links()?,
             Burst::AddAndDrain => return self.add_and_drain(),
+            Burst::Hiccups => return self.hiccups(),
+            Burst::KillTwoAhead => self.kill_two_ahead()?,
             single => _ = self.strike(single, "")?,
         }
         if self.random.u8(..4) == 0 {
@@ -153,6 +155,34 @@ impl Nemesis<'_> {
         self.machines.kill(&victims.each_ref().map(|(machine, _)| *machine))?;
         self.killed.extend(victims.iter().map(|(machine, _)| machine));
         self.fault("two kills at once", format!("{} and {}{when}", victims[0].1, victims[1].1))
+    }
+
+    fn hiccups(&mut self) -> Result<()> {
+        let nodes = self.machines.with_nodes().into_iter().map(|machine| self.machines.pid(machine));
+        let (nodes, lasts) = (nodes.collect::<Result<Vec<_>>>()?, self.draw(2000..5000));
+        self.fault("hiccups", format!("{} at a time, for {lasts:?}", hiccups::stalled_at_once(nodes.len())))?;
+        hiccups::stall_in_turn(&nodes, &mut self.random, lasts);
+        Ok(())
+    }
+
+    /// The sequencer goes on, so that there are updates for the others to lack.
+    fn kill_two_ahead(&mut self) -> Result<()> {
+        let (map, mut stalled) = (self.machines.map()?, self.machines.with_nodes());
+        let count = self.random.usize(1..=hiccups::stalled_at_once(stalled.len()));
+        stalled.retain(|&machine| Some(machine) != self.machines.sequencer(&map));
+        self.random.shuffle(&mut stalled);
+        stalled.truncate(count);
+        for &machine in &stalled {
+            self.machines.signal(machine, Signal::STOP)?;
+            self.paused.push(machine);
+            self.struck.push(machine);
+        }
+        self.fault("stall", format!("machines {stalled:?}"))?;
+        let (lead, rest) = (self.draw(20..400), self.draw(0..200));
+        self.hold(lead)?;
+        self.kill_two(", while others stall")?;
+        self.hold(rest)?;
+        self.wake()
     }
 
     /// Stops a node or cuts it off, and returns its machine when it has trailed for a while.
@@ -326,8 +356,7 @@ impl Nemesis<'_> {
     fn undo(&mut self) -> Result<()> {
         self.slowed.clear();
         self.machines.network.iter().for_each(|network| network.heal());
-        let woken = self.paused.drain(..).map(|machine| self.machines.signal(machine, Signal::CONT));
-        let woken: Vec<_> = woken.collect();
+        let woken = self.wake();
         let _ = self.tell(Notice::Healed(now()));
         for machine in std::mem::take(&mut self.killed) {
             let same = self.random.bool();
@@ -335,7 +364,13 @@ impl Nemesis<'_> {
             let kind = if same { "restart at the same address" } else { "restart at a new address" };
             let _ = self.fault(kind, format!("machine {machine}"));
         }
-        woken.into_iter().collect()
+        woken
+    }
+
+    /// Wakes every node that has been stopped, even if one of them has ended.
+    fn wake(&mut self) -> Result<()> {
+        let woken = self.paused.drain(..).map(|machine| self.machines.signal(machine, Signal::CONT));
+        Vec::from_iter(woken).into_iter().collect()
     }
 
     fn recover(&mut self) -> Result<()> {

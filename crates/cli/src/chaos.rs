@@ -22,6 +22,11 @@ pub struct Arguments {
     /// How many nodes to start, if no cluster is named [default: 5]
     #[arg(long, value_parser = value_parser!(u8).range(NODES_MIN as i64..=16))]
     nodes: Option<u8>,
+    // It tests the rules of a cluster that was founded so. It is off since such a cluster is not the default
+    // (journal/audit-under-e.md).
+    /// Found that cluster to wait for all, as `farline up --wait-for-all` does
+    #[arg(long)]
+    wait_for_all: bool,
     /// For how long new faults begin; the last one is then seen through
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=86_400))]
     seconds: u64,
@@ -54,8 +59,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ),
     };
     ensure!(
-        directory.is_none() || arguments.nodes.is_none(),
-        "--nodes is for a cluster that chaos starts, so name none"
+        directory.is_none() || (arguments.nodes.is_none() && !arguments.wait_for_all),
+        "--nodes and --wait-for-all are for a cluster that chaos starts, so name none"
     );
     let picture = arguments.timeline.as_deref().map(Destination::check).transpose()?;
     // A node of the user's own cluster must not be left stopped.
@@ -63,6 +68,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let settings = Settings {
         directory,
         nodes: arguments.nodes.map_or(NODES_MIN, usize::from),
+        waits_for_all: arguments.wait_for_all,
         duration: Duration::from_secs(arguments.seconds),
         seed: arguments.seed.unwrap_or_else(new_seed),
         operations_per_s: arguments.rate,

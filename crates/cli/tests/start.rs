@@ -63,6 +63,8 @@ impl Machines {
         let host = &self.hosts[machine];
         let place = format!("--address {host} --machine m{label} --metrics {host}:7403");
         let mut command = self.farline(machine, &format!("start --nodes 3 --agent-threads 1 {place}"));
+        // So many would otherwise go round their slow ones, and these tests are of the rules that all sizes share.
+        command.args((self.hosts.len() >= 8).then_some("--wait-for-all"));
         if let Some(via) = via {
             command
                 .args(["--join", &self.name_of(via..via + 1)])

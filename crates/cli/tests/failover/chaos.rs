@@ -53,6 +53,17 @@ fn faults_that_aim_at_trailing_members_break_no_promise_and_show_in_the_timeline
 }
 
 #[test]
+fn nine_machines_that_go_round_their_slow_ones_break_no_promise() {
+    let sandbox = Sandbox::new();
+    let mut chaos = sandbox.farline("chaos --nodes 9 --seconds 20 --seed 1 --rate 2000");
+    let report = json(chaos.args(["--faults", "hiccups,kill-two-ahead"]));
+    assert_eq!(report["violations"], 0);
+    let has_struck = |kind| number(&report["faults_by_kind"], kind) > 0.0;
+    assert!(has_struck("hiccups") && has_struck("stall") && has_struck("two kills at once"), "{report}");
+    assert!(number(&report["operations_by_ending"], "committed") > 0.0, "{report}");
+}
+
+#[test]
 fn a_cluster_that_is_named_is_left_whole_and_serving() {
     let cluster = cluster(Disorder::Mild);
     let report = json(farline(&cluster).args("chaos --seconds 3 --rate 2000 --faults kill-two".split(' ')));

@@ -106,7 +106,8 @@ fn all_that_a_trailing_replica_has_is_written_first_or_else_nothing_is_given_up(
 fn an_update_that_only_a_former_spare_has_is_in_the_file() {
     const UPDATES: u64 = 512;
     let throttle = Throttle::default();
-    let cluster = cluster_behind(&vec![throttle.clone(); 8], Plan { nodes: 8, ..Plan::default() });
+    let cluster =
+        cluster_behind(&vec![throttle.clone(); 8], Plan { nodes: 8, waits_for_all: true, ..Plan::default() });
     let mut client = patient_client(&cluster);
     let mut tally = Tally::create(&mut client, LARGE);
     let whole = wait_until_whole(cluster.name(), 8);
