@@ -110,7 +110,10 @@ pub mod control {
     /// room is shared.
     pub const WRITERS: u64 = CLOCK + 8;
     const LASTING_HORIZON: u64 = WRITERS + 8;
-    const READY: u64 = LINE_BYTES;
+    /// On the sequencer, if the nodes keep a redo log: the last cut that is known to be durable, or zero. It begins the
+    /// second line, since every read fetches the first.
+    pub const DURABLE: u64 = LINE_BYTES;
+    const READY: u64 = 2 * LINE_BYTES;
     const ACKNOWLEDGEMENTS: u64 = READY + WRITERS_MAX as u64 * LINE_BYTES;
     const STAGES: u64 = ACKNOWLEDGEMENTS + WRITERS_MAX as u64 * LINE_BYTES;
     const EVICTED: u64 = STAGES + WRITERS_MAX as u64 * LINE_BYTES;

@@ -2,12 +2,14 @@
 //!
 //! This file drafts a cut, opens, closes and settles it. `sessions` watches the writers and takes their batches, once `imaging` allows that.
 //! `commands` carries out clients' orders, `spreading` has the members store and apply a cut, and `acknowledgements` tells the writers.
+//! `receipts` adds those of the redo log.
 
 mod acknowledgements;
 mod commands;
 mod draft;
 mod imaging;
 mod policy;
+mod receipts;
 mod sessions;
 mod spreading;
 
@@ -22,6 +24,7 @@ use crate::map::Opened;
 use crate::model::ids::CutNumber;
 use crate::model::limits::COMBINER_ID;
 use crate::model::metadata::Metadata;
+use crate::model::receipt::Issue;
 use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
 use crate::timing::{IDLE_CUT_INTERVAL, SILENCE_LIMIT};
 use crate::wire::inbox::Session;
@@ -63,6 +66,8 @@ pub struct Sequencer {
     unsettled_responses: VecDeque<(CutNumber, RpcId, Response)>,
     /// The last cut that has settled, if that is of this epoch.
     settled: Option<CutNumber>,
+    /// The receipt that the next cut is to carry.
+    issued: Option<Issue>,
     /// No cut is drafted before this.
     next_draft: Time,
 }
@@ -91,6 +96,7 @@ impl Sequencer {
             open: None,
             unsettled_responses: VecDeque::new(),
             settled: None,
+            issued: None,
             next_draft: Time::ZERO,
         })
     }
@@ -118,6 +124,20 @@ impl Sequencer {
     pub fn settled_in_epoch(&self) -> Option<CutNumber> {
         self.settled
             .map(|it| if Rule::D8.holds() { it } else { CutNumber(self.control.load(control::CLOSED)) })
+    }
+
+    /// The last cut that has closed, if that is of this epoch.
+    pub fn closed_in_epoch(&self) -> Option<CutNumber> {
+        self.settled.map(|_| CutNumber(self.control.load(control::CLOSED)))
+    }
+
+    /// Has the next cut carry a receipt. The last one must have been applied here.
+    pub fn issue(&mut self, issue: Issue) {
+        self.issued = Some(issue);
+    }
+
+    pub fn publish_durable(&self, cut: CutNumber) {
+        self.publish(control::DURABLE, cut.0);
     }
 
     /// Whether the configuration store is known to record that `cluster` is in use.
@@ -228,6 +248,7 @@ impl Sequencer {
         draft.note_if_unchanged(role, last_change);
         let owed = self.commands.carry_out_waiting(shared, role, &mut draft, &mut self.sessions);
         self.sessions.end_draft(shared.now, &mut draft);
+        receipts::add_to(&mut draft, &role.map, self.issued.take());
         let cut = draft.finish();
         // The log of earlier epochs can go only when a cut has settled in this one.
         let has_work = is_first || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
