@@ -36,13 +36,13 @@ pub enum StandIn {
     Empty,
 }
 
-/// How an epoch ended (C2). A member that was away has the last cut's batches in its inboxes, and learns
-/// here whether they happened.
+/// How an epoch ended (C2). If no member could lag in it, one that was away has the last cut's batches in its inboxes, and
+/// learns here whether they happened. So that is kept under later maps of any size. Otherwise it needs only the log (E7).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ending {
     /// The epoch.
     pub epoch: Epoch,
-    /// Its last cut, unless it made none.
+    /// Its last cut, unless it made none, or members could lag.
     #[serde(with = "compact")]
     pub last: Option<Cut>,
     /// Whether its events are left out. A member that comes back is given the metadata that they add up to.

@@ -1,7 +1,7 @@
 //! The map: who the members are, which of them trail, and which hold each shard.
 //!
 //! `arrangement` has the map itself, and `configuration` what the configuration store keeps beside it. The next map
-//! is drawn by `placement`, from a `survey` of what the members have, and with regard to the `keepers` of the log.
+//! is drawn by `placement`, from a `survey` of what the members have, and with regard to the `keepers` of the log and its `tail`.
 //! A `loss` is what an operator has given up in a `salvage`. By a map's `lineage`, `bearing` tells a store that has gone
 //! back from one that has moved on. The members are sent a `difference` from the last map. A node that has been restarted
 //! speaks with the word of its `predecessor`.
@@ -20,6 +20,7 @@ mod roles;
 mod salvage;
 mod shares;
 mod survey;
+mod tail;
 
 pub use arrangement::{
     COPIES, Cause, Follower, Keepers, Map, Member, Placement, Standing, Trailing, machines,

@@ -55,7 +55,7 @@ pub struct Stretch {
     pub shard: ShardId,
     /// The cut before its first.
     pub after: CutNumber,
-    /// Its last cut. For a holder that is the end of the epoch, since its inboxes have what it has yet to log.
+    /// Its last cut. For a holder that is the end of the epoch, since it logs all of that before it goes on.
     pub through: CutNumber,
     /// Whether its edits are gone. A spare's images then lead through it in one step, past every state in between.
     pub is_condensed: bool,
@@ -133,19 +133,19 @@ impl<'a> Survey<'a> {
 
     /// Whether the members have between them an unbroken log from what `member` has applied to the last cut.
     pub fn has_log_for(&self, member: MemberIndex, copy: CopyReport) -> bool {
-        self.has_log(copy.shard, copy.applied..self.goal(member, copy.shard), |_| true)
+        self.has_log(copy.shard, copy.applied..self.goal(member, copy), |_| true)
     }
 
     /// C7: whether that log also has every state on the way.
     pub(super) fn has_edits_for(&self, member: MemberIndex, copy: CopyReport) -> bool {
-        self.has_log(copy.shard, copy.applied..self.goal(member, copy.shard), |stretch| !stretch.is_condensed)
+        self.has_log(copy.shard, copy.applied..self.goal(member, copy), |stretch| !stretch.is_condensed)
     }
 
     /// The last cut that a replica needs the log of.
-    fn goal(&self, member: MemberIndex, shard: ShardId) -> CutNumber {
+    fn goal(&self, member: MemberIndex, copy: CopyReport) -> CutNumber {
         // While a serving replica is catching up no cut closes, so no writer joins, and no record changes.
-        let is_serving = self.map.placement(shard).serving().contains(&member);
-        if is_serving { self.map.began } else { self.last_with_changes() }
+        let is_serving = self.map.placement(copy.shard).serving().contains(&member);
+        if is_serving && copy.applied <= self.map.began { self.map.began } else { self.last_with_changes() }
     }
 
     /// Those that have some of a shard's log.

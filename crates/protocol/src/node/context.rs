@@ -12,6 +12,7 @@ use crate::node::scan::Scan;
 use crate::node::strain::Strain;
 use crate::wire::message::{self, MetadataVersion, Response};
 use crate::wire::tags;
+use farline_verbs::rules::Rule;
 use farline_verbs::{Outbox, Peer, Region};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -43,6 +44,7 @@ pub mod purpose {
     pub const BUNDLE: u8 = 24;
     pub const SPREAD: u8 = 26;
     pub const BRANCH: u8 = 27;
+    pub const TAIL: u8 = 30;
 }
 
 /// The host's name for a call that waits for its answer.
@@ -268,7 +270,8 @@ impl Role {
             serves: placement.serving().contains(&me),
             leads: placement.holders[0] == me,
             is_read: placement.holders[0] == me || (is_any_replica_read && placement.serving().contains(&me)),
-            logs: placement.holders.contains(&me) && (placement.is_logged() || lagging_max > 0),
+            logs: placement.holders.contains(&me)
+                && (placement.is_logged() || (lagging_max > 0 && Rule::E5.holds())),
         };
         let duties: Vec<_> = map.shards.iter().map(duty).collect();
         Role {

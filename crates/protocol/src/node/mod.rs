@@ -438,6 +438,7 @@ impl Node {
                 Response::Sealed(Box::new(replica.report(self.reconfig.status(shared, replica), known)))
             }
             Request::Settle { epoch, cut, metadata } => replica.settle(epoch, cut, metadata.map(|it| *it)),
+            Request::Tail(request) => return Ok(replica.respond_about_tail(shared, rpc, request)),
             Request::Open(opened) => {
                 self.reconfig.announced(shared, replica, outbox, opened)?;
                 Response::Done

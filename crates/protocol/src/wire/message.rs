@@ -19,6 +19,7 @@ use crate::wire::log::{Image, LogRequest, LogResponse};
 use crate::wire::passing::Call;
 use crate::wire::remnants::Remnants;
 use crate::wire::snapshot::Snapshot;
+use crate::wire::tail::{TailRequest, TailResponse};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -36,6 +37,11 @@ pub const REPAIRED: &str =
 /// Why a salvage could vouch for no record, nor even for the list of tables.
 pub const LAST_CUT_IS_UNKNOWN: &str =
     "only nodes that trail are left, and they cannot tell which updates and tables they have missed";
+/// The same, where members may lag.
+pub const SURVIVORS_MAY_LAG: &str =
+    "too few witnesses and nodes are left, and they cannot tell whether they all lagged behind the rest";
+/// Why a salvage has stopped short.
+pub const MORE_IS_AT_STAKE: &str = "further shards have turned out to lack the last updates, so nothing was given up: run `farline salvage` again";
 /// Why the updates of some shards wait, while the others go on.
 pub const SHARDS_ARE_CLOSED: &str =
     "a member's log is full, and no node has room for the shards that it is a spare of: add a node";
@@ -183,6 +189,8 @@ pub enum Request {
     Bundle(Vec<Call>),
     /// From the sequencer to the head of a branch: have these members apply this cut.
     Spread(CutMessage, Vec<MemberIndex>),
+    /// To a node that has been sealed under a map whose members may lag.
+    Tail(TailRequest),
     /// From the sequencer of this cluster: give this receipt to the disk. An active member has it from a cut.
     Receipt(u64, Arc<Receipt>),
 }
@@ -390,6 +398,8 @@ pub enum Response {
     Bundle(Vec<Vec<u64>>),
     /// The node has no answer to a call, which may or may not have been made. The client should make its own.
     NotPassedOn,
+    /// See [`Request::Tail`].
+    Tail(TailResponse),
     /// The members of a branch that have applied a cut so far, the quickest first.
     Applied(Vec<MemberIndex>),
 }
@@ -513,6 +523,8 @@ pub struct Status {
     pub synced: Option<Synced>,
     /// Whether it has the metadata with which that map's epoch began, or a later one.
     pub has_metadata: bool,
+    /// E7: whether it has been sealed, and cannot apply all the cuts of that epoch. Its inventory then says how far it has come.
+    pub is_behind: bool,
     /// How much of its budget for the log is used, in hundredths.
     pub log_percent: u64,
     /// Whether the map should say that its log is full of images that must stay.
@@ -583,8 +595,10 @@ pub struct Sealed {
     pub status: Status,
     /// The last cut of that epoch that it has stored or applied.
     pub last: Option<CutNumber>,
-    /// That cut, unless the coordinator knows it.
-    pub cut: Option<Cut>,
+    /// The last that it has applied. It goes no further unless it is told to.
+    pub applied: CutNumber,
+    /// The cuts that it holds and the coordinator lacks, oldest first.
+    pub cuts: Vec<Cut>,
 }
 
 /// Why a command was turned down.

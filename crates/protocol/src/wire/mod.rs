@@ -11,6 +11,7 @@ pub mod passing;
 pub mod remnants;
 pub(crate) mod scope;
 pub mod snapshot;
+pub mod tail;
 pub mod version;
 
 pub(crate) mod checks;

@@ -232,7 +232,7 @@ fn a_node_applies_only_the_next_cut_of_the_epoch_that_it_serves() {
     else {
         panic!("a sealed node took a cut");
     };
-    assert_eq!([&first.cut, &again.cut], [&Some(cut(next)); 2]);
+    assert_eq!([&first.cuts, &again.cuts], [&[cut(next)]; 2]);
 }
 
 #[test]

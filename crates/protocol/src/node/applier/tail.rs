@@ -39,6 +39,11 @@ impl Tail {
         self.committed = self.committed.min(self.unapplied.front().map_or(self.committed, |cut| cut.number));
     }
 
+    /// The same for the one in hand too, which must not have been begun.
+    pub fn stop_before_this_cut(&mut self) {
+        self.committed = CutNumber(0);
+    }
+
     pub fn has_committed_cut(&self) -> bool {
         self.unapplied.front().is_some_and(|cut| cut.number <= self.committed)
     }

@@ -28,6 +28,7 @@ mod selection;
 mod severance;
 mod stall;
 mod store;
+mod tail;
 mod takeover;
 mod turns;
 mod watching;

@@ -2,12 +2,13 @@
 
 use crate::Time;
 use crate::map::{Map, Opened};
-use crate::model::ids::{Epoch, NodeId};
+use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::model::rescued::{Edition, Rescued};
 use crate::node::context::{Shared, purpose};
 use crate::timing::RETRY_INTERVAL;
 use crate::wire::message::{self, Request, Response, Sealed};
 use crate::wire::tags;
+use crate::wire::tail::{Errand, Reach, TailRequest, TailResponse};
 use farline_verbs::Outbox;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -34,6 +35,15 @@ pub struct Participant {
     /// The seal that is under way, and any other RPC.
     pub sealing: Option<u32>,
     pub serial: Option<u32>,
+    /// E6: how far it has come in the tail, and the call that takes it further.
+    pub reach: Reach,
+    pub levelling: Option<u32>,
+    /// E6: the copies that it has made, and the call that asks for others.
+    pub copied: Vec<Errand>,
+    copying: Option<u32>,
+    to_copy: Vec<Errand>,
+    /// The sources of those that it has last complained of.
+    pub unanswered: Vec<MemberIndex>,
     next_try: Time,
     /// Whether it could not be sealed because it had yet to hear of the last map.
     needs_news: bool,
@@ -42,6 +52,15 @@ pub struct Participant {
 }
 
 impl Participant {
+    /// Whether it has been sealed, and had the metadata of the old epoch.
+    pub fn has_metadata(&self) -> bool {
+        self.sealed.as_ref().is_some_and(|it| it.status.has_metadata)
+    }
+
+    pub fn is_copying(&self, errands: &[Errand]) -> bool {
+        self.copying.is_some() && self.to_copy == errands
+    }
+
     pub fn has(&self, rescued: &Rescued) -> bool {
         self.pages_held == Some((rescued.edition(), rescued.edition().pages))
     }
@@ -68,8 +87,18 @@ impl Participant {
         address: SocketAddr,
         request: &Request,
     ) {
-        let is_seal = matches!(request, Request::Seal { .. });
-        let under_way = if is_seal { &mut self.sealing } else { &mut self.serial };
+        let under_way = match request {
+            Request::Seal { .. } => &mut self.sealing,
+            Request::Tail(TailRequest::Copy { errands, .. }) => {
+                // The answer to an earlier call would say nothing of these.
+                if self.to_copy != *errands {
+                    (self.copying, self.to_copy) = (None, errands.clone());
+                }
+                &mut self.copying
+            }
+            Request::Tail(_) => &mut self.levelling,
+            _ => &mut self.serial,
+        };
         if under_way.is_none() && shared.is_due(self.next_try) {
             announce(outbox, base, std::mem::take(&mut self.needs_news).then_some(address));
             let serial = *under_way.insert(shared.serials.take(purpose::PROPOSAL));
@@ -81,9 +110,14 @@ impl Participant {
 
     /// Ends the call with this serial, and returns whether it was one of its own.
     pub fn end_call(&mut self, serial: u32) -> bool {
-        [&mut self.sealing, &mut self.serial]
+        [&mut self.sealing, &mut self.serial, &mut self.levelling, &mut self.copying]
             .into_iter()
             .any(|call| call.take_if(|it| *it == serial).is_some())
+    }
+
+    fn note_reach(&mut self, Reach { stored, applied }: Reach) {
+        self.reach =
+            Reach { stored: stored.max(self.reach.stored), applied: applied.max(self.reach.applied) };
     }
 
     /// Takes what `node` has said to the coordinator of `epoch`, which is to follow `base`.
@@ -93,7 +127,13 @@ impl Participant {
                 let has_base = sealed.status.map == Some((base.cluster, base.epoch));
                 self.needs_news = !has_base;
                 self.sealed = (has_base && sealed.status.sealed == epoch).then_some(*sealed);
+                if let Some(Sealed { last, applied, .. }) = self.sealed {
+                    self.note_reach(Reach { stored: last.unwrap_or(applied), applied });
+                }
             }
+            Response::Tail(TailResponse::Reached(reach)) => self.note_reach(reach),
+            Response::Tail(TailResponse::Copied) => self.copied.clone_from(&self.to_copy),
+            Response::Tail(TailResponse::Unanswered(sources)) => self.unanswered = sources,
             Response::Done => self.is_settled = self.sealed.is_some(),
             Response::PagesHeld(edition, pages) => self.pages_held = Some((edition, pages)),
             _ => return,

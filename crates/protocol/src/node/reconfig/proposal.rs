@@ -1,5 +1,5 @@
 //! The coordinator's part in a change of map: it seals the members, settles those that lack something, and draws
-//! the map.
+//! the map. If members may lag in the old epoch, they first apply and copy its `tail`.
 //!
 //! It has no timeouts of its own. It keeps asking who should be active, and is done when all those have responded.
 //! So a member that fails meanwhile is left to trail, and the proposal goes on.
@@ -8,13 +8,14 @@ use super::casting::Casting;
 use super::participant::Participant;
 use super::rescue::Rescue;
 use super::selection::View;
+use super::tail::Draft;
 use crate::Time;
 use crate::map::{Ending, Inventory, Map, Member, Opened, Remains, Succession, Survey};
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::node::context::{Shared, purpose};
-use crate::node::detector::FailureDetector;
+use crate::node::detector::{FailureDetector, Verdict};
 use crate::node::replica::Replica;
 use crate::wire::message::{self, CutMessage, Request, Response};
 use crate::wire::tags::{self, Label};
@@ -38,11 +39,11 @@ pub enum Stage {
 
 /// How the old epoch ends.
 #[derive(Debug)]
-struct Last {
-    /// Its last, unless it made none.
-    cut: Option<Cut>,
-    /// As it is after that.
-    metadata: Metadata,
+pub(super) struct Last {
+    /// Its cuts up to the last, from the first that some member may lack.
+    pub cuts: Vec<Cut>,
+    /// As it is after those.
+    pub metadata: Metadata,
 }
 
 #[derive(Debug)]
@@ -57,6 +58,9 @@ pub struct Proposal {
     /// Once found, it stays.
     last: Option<Last>,
     rescue: Option<Rescue>,
+    draft: Option<Draft>,
+    /// E6: the nodes that get nothing from sources which answer this one promptly.
+    unable: Vec<NodeId>,
     /// By then, any witness that is running has seen this proposal in the configuration store, and could object.
     unopposed_at: Time,
 }
@@ -69,15 +73,15 @@ impl Proposal {
         given_up: Vec<NodeId>,
         unopposed_at: Time,
     ) -> Proposal {
-        let participants = BTreeMap::new();
-        Proposal { history, epoch, base, given_up, participants, last: None, rescue: None, unopposed_at }
+        let (participants, last, rescue, draft, unable) = Default::default();
+        Proposal { history, epoch, base, given_up, participants, last, rescue, draft, unable, unopposed_at }
     }
 
     pub fn is_salvage(&self) -> bool {
         !self.given_up.is_empty()
     }
 
-    /// Whether a member of the last map is known to hold the very cut with which its epoch ends.
+    /// Whether a member of the last map is known to hold whatever cut the next map records as its epoch's last.
     pub fn has_tail(&self, node: NodeId) -> bool {
         let Some((Participant { sealed: Some(report), is_settled, .. }, last)) =
             self.participants.get(&node).zip(self.last.as_ref())
@@ -85,8 +89,10 @@ impl Proposal {
             return false;
         };
         let was_active = self.base.map.index_of(node).is_some_and(|it| self.base.map.is_active(it));
-        let end = last.cut.as_ref().map(|cut| cut.number);
-        report.last == end || (report.last < end && *is_settled && was_active && report.status.has_metadata)
+        let end = last.cuts.last().map(|cut| cut.number);
+        self.base.map.ends_with_tail()
+            || report.last == end
+            || (report.last < end && *is_settled && was_active && report.status.has_metadata)
     }
 
     /// Why this salvage cannot keep the records that the spares have.
@@ -115,8 +121,18 @@ impl Proposal {
         replica: &Replica,
         outbox: &mut Outbox,
     ) -> Stage {
-        let mut view =
-            View { given_up: &self.given_up, ..View::new(shared.clock.now, detector, replica.floor) };
+        let is_prompt =
+            |it: &MemberIndex| detector.nodes.get(it.index()).is_some_and(|it| it.verdict == Verdict::Prompt);
+        for (&node, participant) in &mut self.participants {
+            if std::mem::take(&mut participant.unanswered).iter().any(is_prompt)
+                && !self.unable.contains(&node)
+            {
+                tracing::warn!(%node, "leaving a node out, since it cannot copy the tail");
+                self.unable.push(node);
+            }
+        }
+        let view = View::new(shared.clock.now, detector, replica.floor);
+        let mut view = View { given_up: &self.given_up, unable: &self.unable, ..view };
         let unasked = Participant::default();
         let participants =
             detector.nodes.iter().map(|it| self.participants.get(&it.member.id).unwrap_or(&unasked));
@@ -143,10 +159,18 @@ impl Proposal {
         if pass.seal(&mut self.last, &mut requests) {
             self.last = self.last.take().or_else(|| pass.last_reported());
             let Some(last) = &self.last else { return Stage::Failed };
-            if pass.settle(last, &mut requests) {
-                match pass.finish(shared, outbox, last, &mut self.rescue, &mut requests) {
-                    Continue(reached) => stage = reached,
-                    Break(reached) => return reached,
+            let are_level = !pass.view.may_lag || pass.level(last, &mut requests);
+            if pass.settle(last, &mut requests) && are_level {
+                self.draft.take_if(|draft| !pass.view.may_lag || !pass.fits(draft));
+                if self.draft.is_none() {
+                    match pass.finish(shared, outbox, last, &mut self.rescue, &mut requests) {
+                        Continue(draft) => self.draft = draft,
+                        Break(reached) => return reached,
+                    }
+                }
+                if let Some(draft) = self.draft.as_ref().filter(|draft| pass.copy(draft, last, &mut requests))
+                {
+                    stage = Stage::Drawn(Arc::clone(&draft.opened));
                 }
             }
         }
@@ -170,8 +194,10 @@ impl Proposal {
     /// be one more wait for the slowest.
     fn offer_stored_cut(&self, replica: &Replica, outbox: &mut Outbox, member: &Member) {
         let applied = replica.metadata().map(|metadata| metadata.cut);
-        if let Some(cut) =
-            replica.held_cut().filter(|cut| Some(cut.number) > applied && self.base.map.is_large())
+        let map = &self.base.map;
+        if let Some(cut) = replica
+            .held_cut()
+            .filter(|cut| Some(cut.number) > applied && map.is_large() && !map.ends_with_tail())
         {
             let request = Request::Store(CutMessage::new(&self.base.map, cut.clone()));
             let peer = outbox.peer(member.address);
@@ -181,22 +207,22 @@ impl Proposal {
 }
 
 /// What is to be asked of which nodes.
-type Requests = Vec<(usize, Request)>;
+pub(super) type Requests = Vec<(usize, Request)>;
 
 /// One pass through the phases of a proposal. Nodes go by their position in the view.
-struct Pass<'a> {
+pub(super) struct Pass<'a> {
     history: History,
-    epoch: Epoch,
-    base: &'a Opened,
+    pub epoch: Epoch,
+    pub base: &'a Opened,
     replica: &'a Replica,
     casting: &'a Casting,
-    view: View<'a>,
-    chosen: Vec<bool>,
-    participants: Vec<&'a Participant>,
+    pub view: View<'a>,
+    pub chosen: Vec<bool>,
+    pub participants: Vec<&'a Participant>,
 }
 
 impl Pass<'_> {
-    fn chosen(&self) -> impl Iterator<Item = usize> {
+    pub fn chosen(&self) -> impl Iterator<Item = usize> {
         (0..self.chosen.len()).filter(|&node| self.chosen[node])
     }
 
@@ -267,37 +293,40 @@ impl Pass<'_> {
     }
 
     fn cuts_in_hand(&self) -> impl Iterator<Item = &Cut> {
-        let reported = self.participants.iter().flat_map(|it| &it.sealed).flat_map(|sealed| &sealed.cut);
-        self.replica.held_cut().into_iter().chain(reported)
+        let reported = self.participants.iter().flat_map(|it| &it.sealed).flat_map(|sealed| &sealed.cuts);
+        self.replica.held_cuts().chain(reported)
     }
 
     fn request_to_take(&self, metadata: &Metadata) -> Request {
         Request::Settle { epoch: self.epoch, cut: None, metadata: Some(metadata.clone().into()) }
     }
 
-    /// By C2 a cut that anybody has applied is stored on every witness. By R5 one that has closed is on every active member.
+    /// By C2 a cut that anybody has applied is stored on three witnesses. One that has settled is on every active member.
     fn last_reported(&self) -> Option<Last> {
-        let cut =
-            self.cuts_in_hand().filter(|cut| cut.number > self.base.map.began).max_by_key(|cut| cut.number);
-        self.replica.metadata_after(cut).map(|metadata| Last { cut: cut.cloned(), metadata })
+        let allowed = self.base.map.began.next()..=self.highest_allowed();
+        let cuts = self.cuts_in_hand().filter(|cut| allowed.contains(&cut.number));
+        let cuts =
+            Vec::from_iter(BTreeMap::from_iter(cuts.map(|cut| (cut.number, cut))).into_values().cloned());
+        self.replica.metadata_after(&cuts).map(|metadata| Last { cuts, metadata })
     }
 
     /// The second phase. Returns whether all who are chosen have the last cut, or else the metadata after it.
-    fn settle(&self, Last { cut, metadata }: &Last, requests: &mut Requests) -> bool {
-        let epoch = self.epoch;
+    fn settle(&self, Last { cuts, metadata }: &Last, requests: &mut Requests) -> bool {
+        let (epoch, cut) = (self.epoch, cuts.last());
         let mut are_all_settled = true;
         for node in self.chosen() {
             let participant = self.participants[node];
             let report = participant.sealed.as_ref().expect("all that are chosen have been sealed");
-            let has_metadata = self.view.is_active(node) && report.status.has_metadata;
-            if participant.is_settled || (has_metadata && report.last >= cut.as_ref().map(|cut| cut.number)) {
+            let has_metadata = self.is_level(node);
+            let has_cut = self.view.may_lag || report.last >= cut.map(|cut| cut.number);
+            if participant.is_settled || (has_metadata && has_cut) {
                 continue;
             }
             are_all_settled = false;
             if !has_metadata && !participant.can_settle(&metadata.rescued) {
                 requests.extend(participant.tell(epoch, &metadata.rescued).map(|it| (node, it)));
             } else if participant.serial.is_none() && has_metadata {
-                requests.push((node, Request::Settle { epoch, cut: cut.clone(), metadata: None }));
+                requests.push((node, Request::Settle { epoch, cut: cut.cloned(), metadata: None }));
             } else if participant.serial.is_none() {
                 requests.push((node, self.request_to_take(metadata)));
             }
@@ -313,7 +342,7 @@ impl Pass<'_> {
         last: &Last,
         rescue: &mut Option<Rescue>,
         requests: &mut Requests,
-    ) -> ControlFlow<Stage, Stage> {
+    ) -> ControlFlow<Stage, Option<Draft>> {
         let (view, metadata) = (&self.view, &last.metadata);
         let survey =
             Survey { last: metadata.cut, last_change: metadata.last_change, ..view.survey(&self.chosen) };
@@ -342,18 +371,18 @@ impl Pass<'_> {
                 requests.extend(self.participants[node].tell(self.epoch, rescued).map(|it| (node, it)));
             }
             if !untold.is_empty() {
-                return Continue(Stage::Waiting);
+                return Continue(None);
             }
         }
-        Continue(Stage::Drawn(Arc::new(self.draw(survey, (salvaged, &remains), last))))
+        Continue(Some(self.draw(survey, (salvaged, &remains), last)))
     }
 
     fn draw(
         &self,
         survey: Survey,
         (salvaged, remains): (Map, &[Remains]),
-        Last { cut, metadata }: &Last,
-    ) -> Opened {
+        last @ Last { cuts, metadata }: &Last,
+    ) -> Draft {
         let Pass { view, chosen, .. } = self;
         let is_left = |member: &MemberIndex| chosen[member.index()];
         let shards =
@@ -403,9 +432,12 @@ impl Pass<'_> {
                 .iter_mut()
                 .for_each(|(member, it)| it.lateness_ms = cast.lateness_ms(member.id));
         }
-        let map = Map { history: self.history, ..succession.draw() };
+        let mut map = Map { history: self.history, ..succession.draw() };
+        let errands = self.plan_copies(&mut map, last);
+        // E7: after an epoch in which members may lag, nobody applies a cut from its inboxes.
+        let cut = cuts.last().filter(|_| !view.may_lag).cloned();
         let ending =
-            Ending { stand_ins, ..Ending::new(self.base.map.epoch, cut.clone(), metadata.last_change, &map) };
-        self.base.followed_by(map, ending)
+            Ending { stand_ins, ..Ending::new(self.base.map.epoch, cut, metadata.last_change, &map) };
+        self.draft(self.base.followed_by(map, ending), errands)
     }
 }

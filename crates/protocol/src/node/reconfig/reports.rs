@@ -28,6 +28,7 @@ impl Reconfiguration {
             inventory: replica.inventory(),
             synced: None,
             has_metadata: replica.has_metadata(),
+            is_behind: replica.is_behind(),
             log_percent: replica.log_percent(),
             is_full: replica.is_full(),
             unreachable: self.detector.iter().flat_map(|detector| detector.unreachable(shared)).collect(),

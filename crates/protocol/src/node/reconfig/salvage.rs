@@ -41,7 +41,7 @@ impl Reconfiguration {
         let view = View::new(shared.clock.now, detector, replica.floor);
         let missing: Vec<_> = view.missing().map(|member| member.id).collect();
         let present: Vec<_> = detector.nodes.iter().map(|observed| !observed.is_missing()).collect();
-        let knows_last_cut = view.knows_tables(&present);
+        let knows_last_cut = view.knows_last_cut(&present);
         // If only members that trail are left, any of them can say so.
         let is_as_good_as_any = replica.metadata().is_some() && !knows_last_cut;
         if !self.is_monitor || !(can_coordinate(&detector.map, shared.me.id, replica) || is_as_good_as_any) {

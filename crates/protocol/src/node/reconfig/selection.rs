@@ -8,6 +8,7 @@ use crate::node::detector::{FailureDetector, Observed, Verdict};
 use crate::node::strain::LOG_PERCENT_OF_THE_HOPELESS;
 use crate::timing::DELAY_LIMIT;
 use crate::wire::message::Status;
+use farline_verbs::rules::Rule;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -42,6 +43,10 @@ pub struct View<'a> {
     pub given_up: &'a [NodeId],
     /// No shard needs its log up to this cut.
     pub floor: CutNumber,
+    /// Whether members may lag in this epoch. Its own size decides how it ends, whatever that of the next will be.
+    pub may_lag: bool,
+    /// E6: the nodes that cannot copy what they would have to hold.
+    pub unable: &'a [NodeId],
 }
 
 impl<'a> View<'a> {
@@ -50,7 +55,8 @@ impl<'a> View<'a> {
         let current = |observed: &'a Observed| {
             observed.status.as_ref().filter(|it| it.map == Some((map.cluster, map.epoch)))
         };
-        View { now, detector, statuses: detector.nodes.iter().map(current).collect(), given_up: &[], floor }
+        let (statuses, may_lag) = (detector.nodes.iter().map(current).collect(), map.ends_with_tail());
+        View { now, detector, statuses, given_up: &[], floor, may_lag, unable: &[] }
     }
 
     pub fn map(&self) -> &'a Map {
@@ -87,6 +93,9 @@ impl<'a> View<'a> {
             && (member.draining || self.map().members.iter().enumerate().any(is_in_the_way));
         if observed.is_missing() || self.has_ended(node) || is_blocked {
             return Fitness::Absent;
+        }
+        if self.unable.contains(&member.id) && !observed.is_lost {
+            return if self.is_active(node) { Fitness::StallingMember } else { Fitness::LateOutsider };
         }
         if self.is_active(node) {
             return match verdict {
@@ -151,21 +160,36 @@ impl<'a> View<'a> {
             || (!map.makes_cuts() && map.indexes().filter(is_chosen).any(has_metadata))
     }
 
+    /// Whether so many witnesses are `chosen` that one of them has every cut which three have stored.
+    pub fn has_enough_witnesses(&self, chosen: &[bool]) -> bool {
+        !self.map().misses_too_many_witnesses(|witness| !chosen[witness.index()])
+    }
+
+    /// E14: whether the `chosen` members can tell with which cut the epoch has ended, and which tables there are then.
+    pub fn knows_last_cut(&self, chosen: &[bool]) -> bool {
+        let active = || self.map().active().filter(|member| chosen[member.index()]).count();
+        let may_all_lag =
+            self.may_lag && !self.has_enough_witnesses(chosen) && active() <= self.map().lagging_max();
+        self.knows_tables(chosen) && !(may_all_lag && Rule::E14.holds())
+    }
+
     pub fn machines(&self, chosen: &[bool]) -> usize {
         machines(
             self.detector.nodes.iter().zip(chosen).filter(|(_, chosen)| **chosen).map(|(it, _)| &it.member),
         )
     }
 
-    /// C2 and C3: sealing a witness stops the old epoch's reads, and finds its last cut. If it made no cuts, there is
+    /// C2, C3 and E9: sealing enough witnesses stops the old epoch's reads, and finds its last cut. If it made no cuts, there is
     /// none to find, and C9 sees to the reads. A witness that responds is sealed all the same.
     fn can_end_epoch(&self, chosen: &[bool]) -> bool {
         let witnesses = || self.map().witnesses().iter().map(|witness| witness.index());
         // One that may only be slow is worth waiting for if nothing else will do, but a takeover will.
         let is_silent = |it: usize| self.detector.nodes[it].verdict >= Verdict::Silent || self.has_ended(it);
-        witnesses().any(|witness| chosen[witness])
+        self.has_enough_witnesses(chosen)
             || (!self.map().makes_cuts() && witnesses().all(is_silent))
-            || (!self.given_up.is_empty() && witnesses().all(|witness| self.has_ended(witness)))
+            || (!self.given_up.is_empty()
+                && witnesses().all(|witness| chosen[witness] || self.has_ended(witness))
+                && (!self.may_lag || self.knows_last_cut(chosen)))
     }
 
     /// C4: whether a map of the `chosen` nodes can open with every record.
@@ -290,7 +314,8 @@ impl<'a> View<'a> {
         let missing = listed(&Vec::from_iter(self.missing().map(|member| member.address)));
         match self.survey(present).stranded().map(|shard| shard.0).collect::<Vec<_>>() {
             stranded if stranded.is_empty() => {
-                format!("no witness can be reached, so the cluster waits for one of the nodes {missing}")
+                let who = if self.may_lag { "too few witnesses" } else { "no witness" };
+                format!("{who} can be reached, so the cluster waits for one of the nodes {missing}")
             }
             stranded => format!(
                 "no complete replica of shards {} can be reached, so the cluster waits for one of the nodes {missing}",

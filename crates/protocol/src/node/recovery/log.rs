@@ -1,4 +1,4 @@
-//! The log that a node keeps of the shards which it holds, while they have followers or spares.
+//! The log that a node keeps of the shards which it holds, while they have followers or spares, or members may lag (E5).
 //!
 //! It outlasts the node's time as a holder, and goes only when the sequencer says that nobody needs it (C5).
 //!
@@ -24,6 +24,14 @@ fn cost_bytes(chunk: &Chunk) -> u64 {
     chunk.bytes.len() as u64 + CHUNK_OVERHEAD_BYTES
 }
 
+/// Adds a stretch to earlier ones, as a part of the last if it meets that.
+fn join(stretches: &mut Vec<Stretch>, stretch: Stretch) {
+    match stretches.last_mut().filter(|last| last.through >= stretch.after) {
+        Some(last) => last.through = stretch.through.max(last.through),
+        None => stretches.push(stretch),
+    }
+}
+
 #[derive(Debug, Default)]
 struct ShardLog {
     /// In order. A cut that one of them covers, and that has no chunk, did not change the shard.
@@ -45,6 +53,16 @@ impl ShardLog {
         self.stretches.retain(|&stretch| stretch.after < stretch.through || Some(stretch) == growing);
         bytes
     }
+}
+
+/// What is to become of a member's present stretches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outlook {
+    GoesOn,
+    /// They will reach the last cut.
+    Sealed,
+    /// E7: they may not.
+    Behind,
 }
 
 #[derive(Debug, Default)]
@@ -76,6 +94,31 @@ impl Log {
         self.extend(role, CutNumber(cut.0 - 1), cut);
     }
 
+    /// E7: adds a stretch that was copied from another holder. It ends no earlier than what this node has logged itself.
+    pub fn insert(&mut self, stretch: Stretch, chunks: Vec<Chunk>, has_images: bool) {
+        let log = self.shards.entry(stretch.shard).or_default();
+        let had = log.stretches.last().map_or(stretch.after, |last| last.through.max(stretch.after));
+        for chunk in chunks.into_iter().filter(|chunk| had < chunk.cut && chunk.cut <= stretch.through) {
+            self.bytes += cost_bytes(&chunk);
+            log.chunks.push_back(chunk);
+        }
+        join(&mut log.stretches, stretch);
+        if has_images {
+            join(&mut log.imaged, Stretch { is_condensed: true, ..stretch });
+        }
+    }
+
+    /// The chunks of a shard's latest stretch that follow the cut `after`, or else the later one with which that begins.
+    pub fn latest(
+        &self,
+        shard: ShardId,
+        after: CutNumber,
+    ) -> Option<(CutNumber, impl Iterator<Item = &Chunk>)> {
+        let log = self.shards.get(&shard)?;
+        let after = after.max(log.stretches.last()?.after);
+        Some((after, log.chunks.range(log.chunks.partition_point(|chunk| chunk.cut <= after)..)))
+    }
+
     /// Has the log of each shard that this node holds, which ends with the cut `applied`, reach to `cut`.
     pub fn extend(&mut self, role: &Role, applied: CutNumber, cut: CutNumber) {
         for &shard in &role.logged {
@@ -85,10 +128,7 @@ impl Log {
             let after = std::mem::replace(&mut last.through, cut);
             assert_eq!(after, applied, "a holder logs every cut of its epoch");
             if role.duty(shard).is_spare() {
-                match imaged.last_mut().filter(|last| last.through == after) {
-                    Some(last) => last.through = cut,
-                    None => imaged.push(Stretch { shard, after, through: cut, is_condensed: true }),
-                }
+                join(imaged, Stretch { shard, after, through: cut, is_condensed: true });
             }
         }
     }
@@ -197,14 +237,22 @@ impl Log {
     }
 
     /// Adds what it has to `inventory`.
-    pub fn list(&self, role: &Role, inventory: &mut Inventory) {
+    pub fn list(&self, role: &Role, outlook: Outlook, inventory: &mut Inventory) {
         for (&shard, ShardLog { stretches, imaged, .. }) in &self.shards {
+            // While the epoch goes on, nobody asks for what is kept only in case a holder is left out (E5).
+            if outlook == Outlook::GoesOn
+                && !role.map.placement(shard).is_logged()
+                && stretches.first().is_some_and(|it| it.after >= role.map.began)
+            {
+                continue;
+            }
             let has_edits = |it: &Stretch| {
                 stretches.iter().any(|kept| kept.after <= it.after && it.through <= kept.through)
             };
             inventory.log.extend(imaged.iter().filter(|it| !has_edits(it)));
             inventory.log.extend(stretches);
-            if let Some(growing) = inventory.log.last_mut().filter(|_| role.duty(shard).logs) {
+            let grows = role.duty(shard).logs && outlook != Outlook::Behind;
+            if let Some(growing) = inventory.log.last_mut().filter(|_| grows) {
                 growing.through = CutNumber::END;
             }
         }

@@ -7,6 +7,8 @@
 //! A spare has no base. So it keeps `images` of the records that change, which it finds by `foresight` and gets by `fetching`, and from which a
 //! salvage can make a base, once they have been `handed` to a stand-in. A spare that is also the new replica keeps them
 //! `in_place`.
+//!
+//! Where members may lag, a new holder first makes a `tail_copy` of the log that some old holder may lack.
 
 mod carrying;
 mod copying;
@@ -21,6 +23,7 @@ pub mod log;
 mod pace;
 mod replay;
 mod search;
+pub mod tail_copy;
 
 use crate::Time;
 use crate::map::{Base, Inventory, StandIn};

@@ -1,7 +1,7 @@
 //! A member's part in a change of map: Seal, Settle and Open.
 //!
-//! Nothing is applied or given up before the configuration store has recorded the new map (C2), so a proposal may
-//! fail at any step. A member that was away finds in that record how the epochs which it missed have ended.
+//! Nothing is applied that could still be lost (C2), and nothing is given up, before the configuration store has recorded the
+//! new map. So a proposal may fail at any step. A member that was away finds in that record how the epochs which it missed have ended.
 
 use super::{Membership, Replica, not_now};
 use crate::map::{Ending, Map, Opened};
@@ -65,6 +65,7 @@ impl Replica {
         if Rule::R10.holds() {
             self.memory.revoke_all();
         }
+        self.leave_tail(shared);
         let Some(membership) = &mut self.membership else { return Ok(()) };
         if let Some(serving) = membership.serving.take() {
             for rpc in
@@ -80,6 +81,10 @@ impl Replica {
         membership.applier.grants_keys = false;
         membership.applier.tail.stop_after_this_cut();
         membership.finish_cuts(shared)?;
+        if membership.role.lagging_max > 0 {
+            // E14: what it reports as applied must stand, even if the entries of its next cut come after all.
+            membership.applier.tail.stop_before_this_cut();
+        }
         membership.images.date_reserved(membership.role.map.began, membership.applier.metadata.cut);
         Ok(())
     }
@@ -96,11 +101,12 @@ impl Replica {
 
     /// Its response to a seal, for a coordinator that has the cuts up to the one that is `known`.
     pub fn report(&self, status: Status, known: CutNumber) -> Sealed {
-        let held = self.held_cut();
+        let last = self.held_cut().map(|cut| cut.number);
         Sealed {
             status,
-            last: held.map(|cut| cut.number),
-            cut: held.filter(|cut| cut.number > known).cloned(),
+            last,
+            applied: self.metadata().map_or(CutNumber(0), |metadata| metadata.cut),
+            cuts: self.held_cuts().filter(|cut| cut.number > known).cloned().collect(),
         }
     }
 
@@ -156,7 +162,7 @@ impl Replica {
         if let Some(me) = me {
             self.adopt(shared, Role::new(Arc::clone(map), me, outbox), &opened.endings)?;
         }
-        (self.settled, self.rescued) = (None, Rescued::default());
+        (self.settled, self.tail_copies, self.rescued) = (None, None, Rescued::default());
         self.sealed = self.sealed.max(map.epoch);
         self.opened = Some(opened);
         self.serve_if_ready(shared)?;
@@ -202,9 +208,10 @@ impl Replica {
             applier.metadata.pin_all();
         }
         endings.iter().for_each(|ending| log.note_unchanged(&ending.unchanged));
-        log.begin(&role);
         applier.tables.follow_metadata(shared, &role, &applier.metadata)?;
-        let was_read = |shard| old_role.as_ref().is_some_and(|old| old.duty(shard).is_read);
+        // A replica that has yet to replay some cuts is not read before it has, and saves no recent versions of them.
+        let was_read =
+            |shard| applied >= role.map.began && old_role.as_ref().is_some_and(|old| old.duty(shard).is_read);
         if role.map.shard_ids().any(|shard| role.duty(shard).is_read && !was_read(shard)) && Rule::C7.holds()
         {
             applier.forget_recent_versions(role.map.began);
@@ -223,6 +230,10 @@ impl Replica {
         recovery.begin(shared, &role, past, stand_ins, &applier.metadata, &mut applier.tables);
         handed.into_iter().for_each(|(_, handed)| recovery.install(&role, &applier.tables, handed));
         images.in_place.begin(role.map.began, &recovery.shards_for_images(&role));
+        if let Some(copies) = self.tail_copies.take() {
+            copies.keep(endings, &applier.tables, &mut log, &mut images);
+        }
+        log.begin(&role);
         shared.time_cuts_under(&role.map);
         let settled = role.map.began;
         self.membership = Some(Membership {
@@ -266,6 +277,6 @@ impl Replica {
         // Or it would need their addresses twice over when it joins again, as all nodes do after a restore.
         [CONTROL, INBOXES, HISTORY, OUTCOMES].into_iter().for_each(|region| self.memory.unregister(region));
         (self.settled, self.handed, self.rescued) = (None, None, Rescued::default());
-        self.floor = CutNumber(0);
+        (self.floor, self.tail_copies) = (CutNumber(0), None);
     }
 }

@@ -1,7 +1,7 @@
 //! A member's part in the cluster, and the commit loop: take a cut, apply it, log it, and say so.
 //!
-//! `spare` is about whole records on members that have no replica of them. `epochs` is what happens between two maps.
-//! From a seal until the next map, and while it trails or catches up,
+//! `spare` is about whole records on members that have no replica of them. `epochs` is what happens between two maps,
+//! and `tail` what that takes besides where members may lag. From a seal until the next map, and while it trails or catches up,
 //! a member admits no key. So nothing of an earlier epoch touches its memory, and no client hears from it.
 
 mod budget;
@@ -9,6 +9,7 @@ mod epochs;
 mod inspection;
 mod remnants;
 mod spare;
+mod tail;
 
 use crate::Time;
 use crate::map::{Floors, Inventory, Map, Opened};
@@ -23,15 +24,18 @@ use crate::node::recovery::Recovery;
 use crate::node::recovery::foresight::Foresight;
 use crate::node::recovery::handed::Handed;
 use crate::node::recovery::images::Images;
-use crate::node::recovery::log::Log;
+use crate::node::recovery::log::{Log, Outlook};
+use crate::node::recovery::tail_copy::TailCopies;
 use crate::node::sequencer::Sequencer;
 use crate::wire::layout::control;
 use crate::wire::log::{self, Chunk, LogRequest, LogResponse};
 use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection, Response, Version};
 use crate::wire::tags::Label;
+use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
 use std::io;
 use std::sync::Arc;
+use tail::Levelling;
 
 /// About the most that one response has of the log. Replaying that takes a few milliseconds.
 const LOG_RESPONSE_BYTES: u64 = 1 << 20;
@@ -77,6 +81,8 @@ pub struct Replica {
     handed: Option<(Epoch, Handed)>,
     /// The records that count as rescued in such an epoch, as far as their names have come.
     rescued: Rescued,
+    levelling: Levelling,
+    tail_copies: Option<TailCopies>,
     /// No shard needs its log up to this cut.
     pub floor: CutNumber,
 }
@@ -126,6 +132,8 @@ impl Replica {
             settled: None,
             handed: None,
             rescued: Rescued::default(),
+            levelling: Levelling::default(),
+            tail_copies: None,
             floor,
         }
     }
@@ -169,9 +177,14 @@ impl Replica {
 
     pub fn inventory(&self) -> Inventory {
         let mut inventory = Inventory::default();
-        if let Some(Membership { role, log, recovery, .. }) = &self.membership {
+        if let Some(membership @ Membership { role, log, recovery, .. }) = &self.membership {
             recovery.list(&mut inventory);
-            log.list(role, &mut inventory);
+            let mut outlook = if self.is_sealed() { Outlook::Sealed } else { Outlook::GoesOn };
+            if self.is_behind() && Rule::E7.holds() {
+                membership.list_replicas_as_behind(&mut inventory);
+                outlook = Outlook::Behind;
+            }
+            log.list(role, outlook, &mut inventory);
         }
         inventory
     }
@@ -338,6 +351,8 @@ impl Replica {
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
         if let purpose::COPY | purpose::LOG = label.purpose {
             self.membership.iter_mut().for_each(|it| it.recovery.on_response(shared.clock.now, label, words));
+        } else if label.purpose == purpose::TAIL {
+            self.tail_copies.iter_mut().for_each(|copies| copies.on_response(shared.now, label, words));
         } else if label.purpose == purpose::IMAGE {
             let serving = self.membership.iter_mut().flat_map(|membership| &mut membership.serving);
             serving.for_each(|serving| serving.foresight.fetcher.on_response(label, words));
@@ -346,8 +361,14 @@ impl Replica {
         }
     }
 
-    /// The commit loop.
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox) -> io::Result<()> {
+        self.drive_cuts(shared, outbox)?;
+        self.drive_tail(shared, outbox);
+        Ok(())
+    }
+
+    /// The commit loop.
+    fn drive_cuts(&mut self, shared: &mut Shared, outbox: &mut Outbox) -> io::Result<()> {
         let is_sealed = self.is_sealed();
         let Some(membership) = &mut self.membership else { return Ok(()) };
         let has_finished_a_cut = membership.step(shared)?;
@@ -412,15 +433,17 @@ impl Replica {
         self.membership.as_ref().filter(|it| it.role.is_active)?.applier.tail.latest()
     }
 
-    /// The metadata as it will be after the epoch's `last` cut, if this node has all the cuts before that.
-    pub fn metadata_after(&self, last: Option<&Cut>) -> Option<Metadata> {
+    /// The metadata as it will be after the epoch's last `cuts`, if this node has applied all before those.
+    pub fn metadata_after(&self, cuts: &[Cut]) -> Option<Metadata> {
         let Membership { role, applier, .. } = self.membership.as_ref()?;
         let mut metadata = applier.metadata.clone();
-        if let Some(cut) = last.filter(|cut| metadata.can_take(cut, &role.map)) {
-            metadata.take(cut);
+        for cut in cuts {
+            if metadata.can_take(cut, &role.map) {
+                metadata.take(cut);
+            }
         }
         // That packs the sessions' outcomes, so that it fits in a message.
         metadata.evict_all();
-        (metadata.cut == last.map_or(role.map.began, |cut| cut.number)).then_some(metadata)
+        (metadata.cut == cuts.last().map_or(role.map.began, |cut| cut.number)).then_some(metadata)
     }
 }
