@@ -15,7 +15,7 @@ use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Member, machines};
 use farline_protocol::model::ids::{JobId, ShardId};
 use farline_protocol::model::job::{
-    ALREADY_SCANNING, DiskId, Folder, Job, JobResult, Part, Present, StateId,
+    ALREADY_SCANNING, FileSystemId, Folder, Job, JobResult, Part, Present, StateId,
 };
 use farline_protocol::timing::STANDSTILL_MAX;
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,7 +39,7 @@ pub(crate) struct Listing {
     /// The latest state that any of them knows of.
     pub present: Option<Present>,
     /// `None` stands for a member that has no data directory.
-    pub disks: BTreeMap<SocketAddr, Option<DiskId>>,
+    pub disks: BTreeMap<SocketAddr, Option<FileSystemId>>,
 }
 
 /// It reads no records, so it has no progress to report.

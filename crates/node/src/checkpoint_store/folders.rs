@@ -14,7 +14,7 @@ use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
-use farline_protocol::model::job::{DiskId, Folder, JobResult, Present, Retention, Saved, StateId};
+use farline_protocol::model::job::{FileSystemId, Folder, JobResult, Present, Retention, Saved, StateId};
 use rustix::fs::Mode;
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
@@ -201,11 +201,11 @@ impl DataDirectory {
     }
 
     /// A directory that has gone is on no disk that another could share.
-    fn disk(&self) -> DiskId {
+    fn disk(&self) -> FileSystemId {
         let (path, boot) =
             (self.place.path(), fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
         let device = path.metadata().map(|it| it.dev()).map_err(|_| &path);
-        DiskId(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, device)))
+        FileSystemId(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, device)))
     }
 
     /// What its disk has beyond the reserve, if that says.

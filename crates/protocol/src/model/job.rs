@@ -180,9 +180,9 @@ pub struct Retention {
     pub lineage: Vec<(StateId, StateId)>,
 }
 
-/// Names the disk that a node saves to. It is the same for the nodes of one machine that share one.
+/// Names the file system that a node saves to. It is the same for the nodes of one machine that share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskId(pub u64);
+pub struct FileSystemId(pub u64);
 
 /// By how much a node's part of a checkpoint did not fit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -416,7 +416,7 @@ pub enum JobResult {
         /// The last state that the node knows of, dated at the end of time.
         present: Option<Present>,
         /// That of its own data directory, if it has been given one.
-        disk: Option<DiskId>,
+        disk: Option<FileSystemId>,
     },
     /// See [`Job::Check`]: the shards that are damaged, and how.
     Checked(Vec<(ShardId, String)>),
