@@ -68,7 +68,13 @@ impl World {
         };
         let mut holders_of_shards: BTreeSet<_> =
             map.shards.iter().map(|placement| needed(placement.serving())).collect();
-        holders_of_shards.insert(needed(map.witnesses()));
+        // Of five witnesses it needs three, which is to have one of any three.
+        for left_out in
+            (0_u32..1 << map.witnesses().len()).filter(|it| it.count_ones() as usize == map.spare_witnesses())
+        {
+            let rest = map.witnesses().iter().zip(0..).filter(|(_, rank)| left_out >> rank & 1 == 0);
+            holders_of_shards.insert(needed(&Vec::from_iter(rest.map(|(&witness, _)| witness))));
+        }
         // A replica is listed as serving before it has caught up. So for each earlier map, a group also needs somebody
         // who has the changes made under it. That excuses nothing unless three machines are missing.
         let bit = |node| map.index_of(node).map_or(0, |member| of_member[member.index()]);

@@ -144,6 +144,9 @@ pub const DELAY_MEMORY: Duration = Duration::from_secs(2);
 /// A member that has not responded for this long is set aside, even if fewer than three machines are left.
 /// A member that no witness has probed for this long becomes a monitor itself.
 pub const SILENCE_LIMIT: Duration = Duration::from_millis(1000);
+/// Where members may lag, one is set aside when it takes this much longer than the others to apply a cut. Until then it holds
+/// up only what waits for settling, so a writer's places must last as long.
+pub const LAG_MAX: Duration = SILENCE_LIMIT;
 /// A monitor of a crowd that hears most members late waits up to this much longer.
 pub const FLOODED_SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A node that keeps standing still for this long, and hardly runs between, is late even if most others do the same.

@@ -266,13 +266,17 @@ impl Count {
         self.is_missed_by_all(member) && (self.is_in_place(member) || endings::is_proven(cluster, member))
     }
 
-    /// The witnesses of `map`, or of one that it has taken over from, if none of them answers or is known to have ended.
+    /// The witnesses of `map`, or of one that it has taken over from, if enough for a read neither answer nor are known to have ended.
     fn unstoppable(&self, cluster: &ClusterName, map: &Map) -> Vec<SocketAddr> {
         let earlier = map.unsealed.iter().map(|ids| ids.iter().filter_map(|&id| map.index_of(id)).collect());
-        let groups = earlier.chain([map.witnesses().to_vec()]);
-        let is_unseen = |member: &&Member| !self.is_in_place(member) && !endings::is_proven(cluster, member);
-        let members = groups.map(|group| Vec::from_iter(group.iter().map(|it| &map.members[it.index()])));
-        members.filter(|group| group.iter().all(is_unseen)).flatten().map(|member| member.address).collect()
+        let is_unseen = |it: MemberIndex| {
+            !self.is_in_place(&map.members[it.index()])
+                && !endings::is_proven(cluster, &map.members[it.index()])
+        };
+        let earlier = earlier.filter(|group: &Vec<_>| group.iter().copied().all(is_unseen)).flatten();
+        let own = if map.are_a_quorum(is_unseen) { map.witnesses() } else { &[] };
+        let own = own.iter().copied().filter(|&it| is_unseen(it));
+        earlier.chain(own).map(|it| map.members[it.index()].address).collect()
     }
 
     /// Whether it is of no use to wait for the cluster to recover by itself.

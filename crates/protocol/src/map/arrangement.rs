@@ -14,8 +14,10 @@ pub const COPIES: usize = 3;
 const MEMBERS_PER_LAGGARD: usize = 3;
 const LAGGARDS_FROM_MACHINES: usize = 5;
 /// From so many active machines on, a cluster goes round its slow ones: one in so many of them.
-const GOING_ROUND_FROM_MACHINES: usize = 8;
+pub(super) const GOING_ROUND_FROM_MACHINES: usize = 8;
 const MACHINES_PER_LAGGING: usize = 3;
+/// How many witnesses it then has. Any three of them meet any other three, and are left after any two crashes.
+pub(super) const WITNESSES_MAX: usize = 2 * COPIES - 1;
 
 /// One life of one node, as it describes itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,6 +213,8 @@ pub struct Map {
     pub sequencer_rank: u8,
     /// Whether no member may lag, however many there are. It is so for good if any founder has asked for it.
     pub waits_for_all: bool,
+    /// E8: the witnesses, if members may lag. They are the holders of that shard, and two active members on other machines.
+    pub five_witnesses: Option<[MemberIndex; WITNESSES_MAX]>,
 }
 
 impl Map {
@@ -236,24 +240,32 @@ impl Map {
         self.witnesses()[usize::from(self.sequencer_rank)]
     }
 
-    /// The holders of one shard, the sequencer among them. They store each cut before anybody applies it (C2), vouch for
-    /// the epoch in every read (C3), and watch the members.
+    /// The holders of one shard, the sequencer among them, and two more members if some may lag. They store each cut before
+    /// anybody applies it (C2), vouch for the epoch in every read (C3), and watch the members.
     pub fn witnesses(&self) -> &[MemberIndex] {
-        &self.placement(self.witness_shard).holders
+        self.five_witnesses.as_ref().map_or(&self.placement(self.witness_shard).holders, |five| five)
+    }
+
+    /// E8 and E9: how many of the witnesses a cut or a read can do without. The sequencer is never one of those.
+    pub fn spare_witnesses(&self) -> usize {
+        self.witnesses().len().saturating_sub(COPIES)
+    }
+
+    /// Whether so many of the witnesses are among some members that they might serve reads without the others.
+    pub fn are_a_quorum(&self, is_among: impl Fn(MemberIndex) -> bool) -> bool {
+        self.witnesses().iter().filter(|&&witness| !is_among(witness)).count() <= self.spare_witnesses()
     }
 
     /// Whether the state may change. With fewer than three witnesses a cut could be lost, and unsealed ones would go
     /// on serving the state before it.
     pub fn makes_cuts(&self) -> bool {
-        self.witnesses().len() == COPIES && self.unsealed.is_empty()
+        self.witnesses().len() >= COPIES && self.unsealed.is_empty()
     }
 
     /// F: how many active members may have yet to apply a cut when it closes. Where it is 0, everything waits for them all.
     /// It takes a sort to count the machines, so whoever needs it often keeps it.
     pub fn lagging_max(&self) -> usize {
-        let machines = self.machines_of(self.active());
-        let may_lag = !self.waits_for_all && self.makes_cuts() && machines >= GOING_ROUND_FROM_MACHINES;
-        if may_lag { machines / MACHINES_PER_LAGGING } else { 0 }
+        if self.five_witnesses.is_some() { self.machines_of(self.active()) / MACHINES_PER_LAGGING } else { 0 }
     }
 
     /// How many late members a read may pass over, for other replicas of their records. With fewer than five machines

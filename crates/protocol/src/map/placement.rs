@@ -67,6 +67,7 @@ impl Succession<'_> {
             witness_shard,
             sequencer_rank: 0,
             waits_for_all: old.waits_for_all,
+            five_witnesses: None,
         };
         let position = |old: &Member| {
             // R12: a process that has restarted is another member, even at the same address.
@@ -90,6 +91,8 @@ impl Succession<'_> {
         map.choose_sequencer(sequencer, &self.late);
         map.choose_primaries(&self.late);
         self.let_the_replaced_go(&mut map);
+        let were = Vec::from_iter(old.witnesses().iter().map(|it| old.members[it.index()].id));
+        map.add_witnesses(&were, &self.late);
         let is_drained =
             |it: &&Member| it.draining && map.members.iter().all(|new| new.machine != it.machine);
         let drained = machines(old.members.iter().filter(is_drained));
@@ -198,6 +201,7 @@ impl Map {
             witness_shard: ShardId(0),
             sequencer_rank: 0,
             waits_for_all: members.iter().any(|founder| founder.waits_for_all),
+            five_witnesses: None,
             members,
             standings,
             shards,
@@ -213,6 +217,7 @@ impl Map {
             since.resize(holders.len(), CutNumber(0));
         }
         map.choose_primaries(&[]);
+        map.add_witnesses(&[], &[]);
         map
     }
 

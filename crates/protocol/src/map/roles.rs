@@ -1,7 +1,7 @@
-//! Which of the holders in a new map make the cuts, and lead the shards.
+//! Which of the members in a new map make the cuts, witness them, and lead the shards.
 
-use super::arrangement::{Map, Placement};
-use crate::model::ids::NodeId;
+use super::arrangement::{GOING_ROUND_FROM_MACHINES, Map, Placement, WITNESSES_MAX};
+use crate::model::ids::{MemberIndex, NodeId};
 
 impl Map {
     /// The `wanted` witness is the sequencer, unless it is among the `late`. Each cut passes through the sequencer several
@@ -19,6 +19,28 @@ impl Map {
             }
             rank => self.sequencer_rank = rank as u8,
         }
+    }
+
+    /// E8: gives a finished map two more witnesses, if it is to go round its slow members. Those that `were` witnesses have
+    /// links to all the others already.
+    pub(super) fn add_witnesses(&mut self, were: &[NodeId], late: &[NodeId]) {
+        if self.waits_for_all
+            || !self.makes_cuts()
+            || self.machines_of(self.active()) < GOING_ROUND_FROM_MACHINES
+        {
+            return;
+        }
+        let drawbacks = |member: &MemberIndex| {
+            let (it, lateness_ms) =
+                (&self.members[member.index()], self.standings[member.index()].lateness_ms);
+            (late.contains(&it.id), it.draining, !were.contains(&it.id), lateness_ms)
+        };
+        let mut witnesses = self.witnesses().to_vec();
+        while witnesses.len() < WITNESSES_MAX {
+            let apart = self.active().filter(|&it| self.is_apart(it, witnesses.iter().copied()));
+            witnesses.push(apart.min_by_key(drawbacks).expect("there are more machines than witnesses"));
+        }
+        self.five_witnesses = witnesses.try_into().ok();
     }
 
     /// The witnesses keep their order. Reads and locks take several trips to a primary, so the `late` lead only where they

@@ -92,7 +92,13 @@ impl Map {
             && self.shard_bits() <= SHARD_BITS_MAX
             && self.shards.iter().all(is_sound_placement)
             && self.witness_shard.index() < self.shards.len()
-            && usize::from(self.sequencer_rank) < self.witnesses().len()
+            && usize::from(self.sequencer_rank) < self.placement(self.witness_shard).holders.len()
+            && self.five_witnesses.is_none_or(|five| {
+                five[..COPIES] == self.placement(self.witness_shard).holders[..]
+                    && five.iter().all(|&member| is_member(member) && self.is_active(member))
+                    && self.machines_of(five) == five.len()
+                    && self.unsealed.is_empty()
+            })
             && self.unsealed.iter().flatten().all(|&node| self.index_of(node).is_some())
             && self.losses.is_sorted()
             && self.losses.iter().all(|loss| loss.from.shard.index() < self.shards.len())

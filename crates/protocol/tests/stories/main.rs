@@ -59,6 +59,7 @@ fn map(epoch: u32, members: &[u16], serving: usize) -> Arc<Map> {
         most_machines: members.len(),
         witness_shard: Default::default(),
         sequencer_rank: 0,
+        five_witnesses: None,
         waits_for_all: true,
     })
 }

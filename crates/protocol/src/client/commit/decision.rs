@@ -4,6 +4,7 @@
 
 use super::holds::{Hold, HoldIndex, Holds};
 use super::pending::Pending;
+use super::waves::Floors;
 use crate::model::bounded::Guard;
 use crate::model::ids::{BatchNumber, CutNumber};
 use crate::model::update::{Action, Change, first_failed};
@@ -31,17 +32,24 @@ pub struct Decider {
 impl Decider {
     /// All its holds must have been answered.
     #[inline]
-    pub fn decide(&mut self, pending: &Pending, holds: &Holds, batch: BatchNumber) -> Verdict {
+    pub fn decide(
+        &mut self,
+        pending: &Pending,
+        holds: &Holds,
+        floors: &Floors,
+        batch: BatchNumber,
+    ) -> Verdict {
         let update = pending.filled();
         self.holds.resize(self.holds.len().max(update.places.len()), HoldIndex(0));
         for (locked, &index) in update.form.locked().iter().zip(&pending.holds) {
             self.holds[locked.record as usize] = index;
         }
         // One false condition on one committed version is reason enough. But without the lock that is a read, which must have begun after the
-        // hand-over. It may lack the update of a holder that stopped long ago (R13).
+        // hand-over. It may lack the update of a holder that stopped long ago (R13), and a primary that lags is not believed (D4).
         let is_believed = |hold: &Hold, is_credulous: bool| {
-            let is_current = is_credulous || hold.is_assured;
-            hold.is_held_for(batch) || (hold.wave >= pending.wave && hold.is_untorn && is_current)
+            let is_current =
+                |applied| is_credulous || (hold.is_assured && applied >= floors.since(pending.wave));
+            hold.is_held_for(batch) || (hold.wave >= pending.wave && hold.applied.is_some_and(is_current))
         };
         let failed = |is_credulous: bool| {
             first_failed(update.form.tests().iter().map(|&number| {
@@ -61,7 +69,8 @@ impl Decider {
         } else if own.all(|hold| hold.is_held_for(batch)) {
             Verdict::Commits
         } else {
-            let is_unassured = |&index: &HoldIndex| holds[index].is_untorn && !holds[index].is_assured;
+            let is_unassured =
+                |&index: &HoldIndex| holds[index].applied.is_some() && !holds[index].is_assured;
             Verdict::Missed {
                 lacks_assurance: pending.holds.iter().any(is_unassured) && failed(true).is_some(),
             }

@@ -92,31 +92,35 @@ impl Writer {
                 continue;
             }
             self.locking.load_bytes -= pending.form.load_bytes();
-            let (outcome, ground, guard) =
-                match self.decider.decide(&pending, &self.locking.holds, batch.number) {
-                    Verdict::Commits => {
-                        let guard = batch.petitioning.add(&pending);
-                        self.decider.commit(
-                            &pending,
-                            &mut self.locking.holds,
-                            batch.number,
-                            guard,
-                            &mut self.changes,
-                        );
-                        (Outcome::Committed, CutNumber::END, guard)
-                    }
-                    Verdict::Refused { condition, ground } => {
-                        (Outcome::Refused { condition }, ground, Guard::NONE)
-                    }
-                    Verdict::Missed { lacks_assurance } => {
-                        has_lacked_assurance |= lacks_assurance;
-                        pending.first_missed =
-                            if pending.losses == 0 { shared.now } else { pending.first_missed };
-                        pending.losses = pending.losses.saturating_add(1);
-                        self.take_loser(shared, view, batch, pending, has_few);
-                        continue;
-                    }
-                };
+            let (outcome, ground, guard) = match self.decider.decide(
+                &pending,
+                &self.locking.holds,
+                &self.locking.waves.floors,
+                batch.number,
+            ) {
+                Verdict::Commits => {
+                    let guard = batch.petitioning.add(&pending);
+                    self.decider.commit(
+                        &pending,
+                        &mut self.locking.holds,
+                        batch.number,
+                        guard,
+                        &mut self.changes,
+                    );
+                    (Outcome::Committed, CutNumber::END, guard)
+                }
+                Verdict::Refused { condition, ground } => {
+                    (Outcome::Refused { condition }, ground, Guard::NONE)
+                }
+                Verdict::Missed { lacks_assurance } => {
+                    has_lacked_assurance |= lacks_assurance;
+                    pending.first_missed =
+                        if pending.losses == 0 { shared.now } else { pending.first_missed };
+                    pending.losses = pending.losses.saturating_add(1);
+                    self.take_loser(shared, view, batch, pending, has_few);
+                    continue;
+                }
+            };
             pending.won_in = pending.holds.first().map_or(pending.wave, |&it| self.locking.holds[it].wave);
             self.locking.holds.leave_all(&pending.holds);
             batch.add(pending, outcome, ground, guard);

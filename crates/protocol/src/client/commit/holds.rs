@@ -55,8 +55,8 @@ pub struct Hold {
     pub read_words: u64,
     /// For one that was lost, R13: whether it was known, as its wave left, that no update which holds a lock is overdue.
     pub is_assured: bool,
-    /// And whether the copy is of one version.
-    pub is_untorn: bool,
+    /// And if the copy is of one version, the last cut that its primary had applied before that.
+    pub applied: Option<CutNumber>,
     /// Whether it waits for an update that has yet to be handed over.
     is_reserved: bool,
     /// The next in its bucket.
@@ -213,7 +213,7 @@ impl Holds {
         let hold = &mut self.all[new.0 as usize];
         assert_eq!(hold.state, State::Vacant, "two records would share one hold");
         (hold.place, hold.state, hold.lines, hold.read_words) = (place, State::Unsent, lines, read_words);
-        (hold.wave, hold.spent_by, hold.is_untorn) = (WaveNumber(0), BatchNumber(0), false);
+        (hold.wave, hold.spent_by, hold.applied) = (WaveNumber(0), BatchNumber(0), None);
         hold.next = std::mem::replace(&mut self.buckets[bucket], new.0);
         self.unsent.push(new);
         new

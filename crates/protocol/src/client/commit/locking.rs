@@ -22,6 +22,8 @@ pub struct Locking {
     pub holds: Holds,
     pub waves: Waves,
     pub releases: Releases,
+    /// Whether the next wave is for some update that has missed a lock.
+    has_losers: bool,
 }
 
 impl Locking {
@@ -53,13 +55,14 @@ impl Locking {
         }
         pending.tried = now;
         pending.wave = if pending.losses == 0 { self.waves.next_number() } else { pending.wave };
+        self.has_losers |= pending.losses > 0;
         self.news += usize::from(is_answered);
         self.load_bytes += pending.form.load_bytes();
         self.updates.push(boxed);
     }
 
     pub fn send_wave(&mut self, shared: &mut Shared, sender: &mut Sender, assured_until: Time) {
-        self.waves.send(shared, sender, &mut self.holds, assured_until);
+        self.waves.send(shared, sender, &mut self.holds, assured_until, std::mem::take(&mut self.has_losers));
     }
 
     /// Drops the updates that are not to be kept. They have sent nothing but CASes.

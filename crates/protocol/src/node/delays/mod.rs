@@ -255,6 +255,12 @@ impl Delays {
         late
     }
 
+    /// The nodes whose present or last response is overdue by more than the `limit`.
+    pub fn further_behind_than(&mut self, limit: Duration, now: Time) -> Vec<usize> {
+        let allowed = OVERDUE_RATIO * self.usual(now) + limit;
+        (0..self.gauges.len()).filter(|&node| self.gauges[node].response_time(now) > allowed).collect()
+    }
+
     /// Forgets all delays so far.
     pub fn forgive(&mut self) {
         self.gauges.iter_mut().for_each(|gauge| gauge.delay = Duration::ZERO);

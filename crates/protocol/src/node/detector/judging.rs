@@ -9,8 +9,8 @@ use crate::model::ids::{CutNumber, MemberIndex};
 use crate::node::context::Shared;
 use crate::node::delays::Gauge;
 use crate::timing::{
-    DELAY_LIMIT, FLOODED_SILENCE_MAX, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN, PROBATION, RELAPSE_WITHIN,
-    SILENCE_LIMIT, SLOW_CUT, WAITS_PER_MOVE,
+    DELAY_LIMIT, FLOODED_SILENCE_MAX, LAG_MAX, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN, PROBATION,
+    RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT, WAITS_PER_MOVE,
 };
 use std::time::Duration;
 
@@ -45,8 +45,15 @@ impl FailureDetector {
         // The cuts are timed afresh in each epoch, and say nothing while there are none.
         shared.cut_delays.spread = shared.cut_delays.spread.max(self.probes.spread);
         shared.cut_delays.charge(now);
-        let late_with_probes = self.probes.take_late(is_active);
+        let mut late_with_probes = self.probes.take_late(is_active);
         let mut late_with_cuts = shared.cut_delays.take_late(is_active);
+        if map.spare_witnesses() > 0 {
+            // Only the sequencer keeps the others waiting. Any other member is late when it lags by more than they can go round.
+            for late in [&mut late_with_probes, &mut late_with_cuts] {
+                late.retain(|&index| index == map.sequencer().index());
+            }
+            late_with_cuts.extend(shared.cut_delays.further_behind_than(LAG_MAX, now));
+        }
         // Touching a new table's memory slows a node's work, and is no fault.
         late_with_cuts.retain(|&index| {
             self.nodes.get(index).is_some_and(|it| it.status.as_ref().is_none_or(|it| !it.is_prefaulting))

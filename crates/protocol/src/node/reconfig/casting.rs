@@ -190,7 +190,7 @@ fn best_witnesses(
     };
     let casts = map.shard_ids().filter(will_do).flat_map(|shard| {
         let serving = map.placement(shard).serving();
-        serving.iter().map(move |&it| (cost_of_witnesses(serving, it, lateness), shard, it))
+        serving.iter().map(move |&it| (cost_of_witnesses(map, serving, it, lateness), shard, it))
     });
     let is_failover = map.witnesses().iter().any(|it| !chosen[it.index()]);
     let is_at_hand =
@@ -198,16 +198,20 @@ fn best_witnesses(
     casts.min_by_key(|&(cost, _, sequencer)| (!is_at_hand(sequencer), cost))
 }
 
-fn cost_of_witnesses(witnesses: &[MemberIndex], sequencer: MemberIndex, lateness: &[Duration]) -> Duration {
-    witnesses
-        .iter()
-        .map(|&it| lateness[it.index()] * if it == sequencer { SEQUENCER_PASSES } else { 1 })
-        .sum()
+/// Where there are witnesses to spare, nobody waits for a late one but the sequencer.
+fn cost_of_witnesses(
+    map: &Map,
+    witnesses: &[MemberIndex],
+    sequencer: MemberIndex,
+    lateness: &[Duration],
+) -> Duration {
+    let passes = |it| if it == sequencer { SEQUENCER_PASSES } else { u32::from(map.spare_witnesses() == 0) };
+    witnesses.iter().map(|&it| lateness[it.index()] * passes(it)).sum()
 }
 
 /// A batch's locks wait for the latest of the primaries.
 fn present_cost(map: &Map, lateness: &[Duration]) -> Duration {
     let primaries = map.active().filter(|it| map.standings[it.index()].lateness_ms == 0);
-    cost_of_witnesses(map.witnesses(), map.sequencer(), lateness)
+    cost_of_witnesses(map, map.witnesses(), map.sequencer(), lateness)
         + primaries.map(|it| lateness[it.index()]).max().unwrap_or_default()
 }

@@ -162,7 +162,7 @@ impl View<'_> {
             || (map.members.len()..self.statuses.len()).filter_map(answer).any(has_its_word)
     }
 
-    /// Whether a later map may have served without those who vouch for this one. It has sealed a witness, unless this
+    /// Whether a later map may have served without those who vouch for this one. It has sealed one of any quorum of witnesses, unless this
     /// one made no cuts (C2, C9), and a replica of every shard (C4). Its reads need its witnesses to have opened it,
     /// and its cuts all its active members. So a member that may be sealed counts only if too few others are left to be
     /// its witnesses.
@@ -173,7 +173,7 @@ impl View<'_> {
             !self.is_heard(it.index()) || self.statuses[it.index()].is_some_and(|it| it.sealed > map.epoch)
         };
         let took_no_part = |it: MemberIndex| self.vouches(it) && (are_few_missed || !may_be_sealed(it));
-        let witnesses_vouch = map.makes_cuts() && map.witnesses().iter().copied().all(took_no_part);
+        let witnesses_vouch = map.makes_cuts() && map.are_a_quorum(took_no_part);
         !witnesses_vouch && !map.shards.iter().any(|placement| placement.replicas().all(took_no_part))
     }
 

@@ -1,7 +1,8 @@
 //! C12: witnesses that an operator has given up by mistake must not serve reads beside the members that go on.
 //!
 //! No seal reaches them. So each active member that answers their probes grants them a *lease*, and reads need the
-//! lease of every one. A member that gives up all the witnesses first lets its own grant run out.
+//! lease of every one. A member that gives up enough witnesses for a read first lets its own grant run out. Where a read
+//! can do without some of the witnesses (E9), that member may be one of those, so they grant the lease too.
 
 use super::selection::View;
 use crate::Time;
@@ -54,7 +55,11 @@ impl Lease {
             Some(status) if status.sealed <= map.epoch => Some(view.detector.nodes[node].status_asked_at),
             _ => None,
         };
-        let others = map.active().filter(|member| !map.witnesses().contains(member));
+        let is_read_anyway = |it| {
+            it == map.sequencer()
+                || (map.witnesses().contains(&it) && (map.spare_witnesses() == 0 || !Rule::E9.holds()))
+        };
+        let others = map.active().filter(|&member| !is_read_anyway(member));
         let earliest = others.map(|member| granted_at(member.index())).min();
         self.held_from = self.held_from.max(earliest.unwrap_or(Some(Time::MAX)));
     }
@@ -70,7 +75,7 @@ impl Lease {
 
     /// Whether the witnesses of `old` could still serve on this node's grant, if `next` were recorded now.
     pub fn forbids(&self, now: Time, me: NodeId, old: &Map, next: &Map) -> bool {
-        old.witnesses().iter().all(|it| next.index_of(old.members[it.index()].id).is_none())
+        old.are_a_quorum(|it| next.index_of(old.members[it.index()].id).is_none())
             && old.index_of(me).is_some_and(|me| old.is_active(me))
             // The clocks' rates differ by less than that.
             && now < self.granted_at + LEASE + TICK

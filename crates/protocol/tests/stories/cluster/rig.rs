@@ -141,8 +141,8 @@ impl Rig {
 
     /// The same, in a cluster that does not wait for all. From eight machines on it goes round the slow ones.
     pub fn going_round(count: u16, settings: Settings) -> Rig {
-        let first = Map::first(CLUSTER, Epoch(1), (1..=count).map(member).collect());
-        Rig::begin(Map { waits_for_all: false, ..first }, settings)
+        let members = (1..=count).map(|number| Member { waits_for_all: false, ..member(number) });
+        Rig::begin(Map::first(CLUSTER, Epoch(1), members.collect()), settings)
     }
 
     /// With many shards, where each founder has so much memory.

@@ -26,7 +26,9 @@ pub fn may_overtake(now: Time, cut: &Cut, made: Time) -> bool {
 #[derive(Debug, Default)]
 pub struct Confirmation {
     serial: u32,
+    /// How many more must answer, and how many more may fail to.
     unanswered: usize,
+    spare: usize,
     /// The questions that had come before it began. If it fails, there are none.
     questions: BTreeSet<RpcId>,
     next_round: Time,
@@ -35,6 +37,9 @@ pub struct Confirmation {
 impl Confirmation {
     pub(super) fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
         if label.serial == self.serial && self.unanswered > 0 {
+            if words.is_none() && self.spare > 0 {
+                return self.spare -= 1;
+            }
             self.unanswered -= 1;
             if words.is_none() {
                 self.questions.clear();
@@ -51,7 +56,7 @@ impl Confirmation {
         metadata: &Metadata,
         waiting: &mut Queue,
     ) {
-        let Confirmation { serial, unanswered, questions, next_round } = self;
+        let Confirmation { serial, unanswered, spare, questions, next_round } = self;
         if *unanswered > 0 {
             return;
         }
@@ -82,5 +87,7 @@ impl Confirmation {
             );
             *unanswered += 1;
         }
+        *spare = role.map.spare_witnesses().min(*unanswered);
+        *unanswered -= *spare;
     }
 }

@@ -203,6 +203,7 @@ mod tests {
             epoch,
             began,
             waits_for_all: false,
+            five_witnesses: None,
             members: vec![],
             standings: vec![],
             shards: vec![Placement::default()],

@@ -1,6 +1,7 @@
 //! Makes a cut safe from loss, so that it may be applied.
 //!
 //! A cut that is too large for the configuration store is shown to every active member, and then the witnesses store it (C2).
+//! Of five witnesses, this node and any two others are enough (E8). Those take cuts in order, so they have all earlier ones too.
 
 use crate::Time;
 use crate::map::COPIES;
@@ -30,16 +31,16 @@ pub struct Storing {
     message: Vec<u64>,
     /// The members to which `message` has yet to be sent, and when.
     unsent: Vec<(MemberIndex, Time)>,
-    /// How many of them have yet to say that they have done it.
+    /// How many more of them must say that they have done it.
     undone: usize,
     /// The witnesses that have yet to say that they have stored it.
-    witnesses: SmallVec<[MemberIndex; COPIES]>,
+    witnesses: SmallVec<[MemberIndex; COPIES + 1]>,
 }
 
 impl Storing {
     pub fn new(shared: &mut Shared, role: &Role, cut: &Cut) -> Storing {
         let mut storing = Storing::default();
-        if role.map.makes_cuts() && !cut.fits_in_store() {
+        if role.map.makes_cuts() && (role.lagging_max == 0 || !super::CLOSES_EARLY) && !cut.fits_in_store() {
             let others = role.map.active().filter(|&member| member != role.me);
             storing.ask(shared, Request::Preview(CutMessage::new(&role.map, cut.clone())), others);
         }
@@ -121,6 +122,10 @@ impl Storing {
             self.witnesses.extend(role.map.witnesses().iter().copied().filter(|&member| member != role.me));
             let others = self.witnesses.clone().into_iter();
             self.ask(shared, Request::Store(CutMessage::new(&role.map, cut.clone())), others);
+            if super::CLOSES_EARLY {
+                self.undone -=
+                    role.map.spare_witnesses() + usize::from(role.lagging_max > 0 && !Rule::E8.holds());
+            }
             assert!(applier.store(role, cut.clone()), "the sequencer's own cut follows from its last");
         } else if role.map.reads_ask_store() && Rule::C9.holds() {
             shared.vouchers.asked += 1;
