@@ -56,5 +56,5 @@ of the map that it has reached, which implies the number. It then fails and says
 
 ## What a tester found
 
-A tester (a model) cut the power of each pair of three machines under load, and lost nothing after the repair. Two flaws are left. `farline start` on such a machine prints nothing until
-the repair has been made, though `farline status` names it. And after a repair, `status` says that the last checkpoint "has not been restored", though the cluster's records are newer.
+A tester (a model) cut the power of each pair of three machines under load, and lost nothing after the repair. It found two flaws, both fixed since. `farline start` on such a machine printed nothing until
+the repair had been made, though `farline status` named it. And after a repair, `status` said that the last checkpoint "has not been restored", though the cluster's records were newer.

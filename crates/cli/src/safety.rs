@@ -12,7 +12,7 @@ use crate::checkpoint::age;
 pub fn describe(status: &CheckpointStatus) -> Vec<String> {
     let last = match status.unix_milliseconds {
         Some(taken) if status.is_own => format!("the last was {}", age(taken)),
-        Some(taken) => format!("the last was {}, and has not been restored", age(taken)),
+        Some(taken) => format!("the last was {}, by another cluster or before a repair", age(taken)),
         None => "there is none".into(),
     };
     let next = match status.interval_seconds {

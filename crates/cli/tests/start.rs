@@ -155,6 +155,31 @@ fn the_records_come_back_by_themselves_after_a_stop_and_only_then() {
 }
 
 #[test]
+fn two_machines_of_three_that_cannot_prove_their_last_end_name_the_repair() {
+    let machines = Machines::new(3);
+    (0..3).for_each(|machine| machines.start_together(machine..machine + 1));
+    machines.await_output("status", WHOLE);
+    succeed(&mut machines.farline(0, "table create graph --records 9 label:u64"));
+    succeed(&mut machines.farline(0, "checkpoint"));
+    let off = [1, 2];
+    off.iter().flat_map(|&machine| machines.processes_on(machine)).for_each(|pid| signal(pid, Signal::STOP));
+    for machine in off {
+        machines.power_off(machine);
+        let note = format!("map-at-{}:7400", machines.hosts[machine]);
+        fs::remove_file(machines.secret(machine).with_added_extension(note)).unwrap();
+    }
+    let machines = &machines;
+    let said = thread::scope(|scope| {
+        off.map(|machine| scope.spawn(move || succeed(&mut machines.start(machine))))
+            .map(|it| it.join().unwrap())
+    });
+    assert!(said.iter().all(|it| it.contains("farline repair --confirm-ended")), "{said:?}");
+    succeed(&mut machines.farline(0, "repair --confirm-ended"));
+    machines.await_output("status", WHOLE);
+    machines.await_output("status", "before a repair");
+}
+
+#[test]
 fn a_supervisor_that_is_terminated_lets_its_node_leave_word_of_its_end() {
     let machines = Machines::new(3);
     (0..3).for_each(|machine| machines.start_together(machine..machine + 1));

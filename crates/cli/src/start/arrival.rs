@@ -90,6 +90,7 @@ fn follow_until_settled(machine: &Machine) {
                 let news = safety::explain(&outage, &checkpoint, &cluster.in_full().to_string());
                 arrive(machine, if outage.silent.is_empty() { &news } else { OTHERS_FIRST });
             }
+            Ok(Stage::Stalled(Status { store_trouble: Some(trouble), .. })) => lack = Some(trouble),
             Err(_) if !plan.is_founding && heard.elapsed() > ELECTION_TIMEOUT => {
                 let failure = machine.etcd_failure.lock().expect("a panic ends the process").clone();
                 let failure =
