@@ -111,6 +111,25 @@ epochs     bad_stuck          DRAIN NODES=6 MAPS=1 WITHOUT_SWAP_FIRST
 epochs     bad_lost_update    DRAIN NODES=6 WITHOUT_KEEPER_STAYS
 epochs     bad_witness        DRAIN NODES=6 MAPS=1 CUTS=1 WITNESS=8    # it goes after backing a cut that a replica still lacks, and both others crash
 
+# E1 to E4 as they are built: only late posts are copied, and a member goes by the cut's count.
+partners   ok
+partners   ok                 PLACES=2
+partners   ok                 PARTNERS=5 BATCHES=1
+partners   bad_stuck          WITHOUT_THREE_PARTNERS
+partners   bad_stuck          WITHOUT_OTHERS
+partners   bad_stuck          WITHOUT_EACH_POST NO_CRASHES
+partners   bad_stuck          WITHOUT_WITHHELD_COUNTS NO_CRASHES
+partners   bad_wrong_replica  WITHOUT_COUNT
+partners   bad_wrong_replica  WITHOUT_CHECKSUM
+partners   bad_wrong_replica  WITHOUT_COPY_CHECKSUM PARTNERS=5
+partners   bad_stuck          WITHOUT_KEEP_EVICTED NO_CRASHES
+partners   bad_stuck          WITHOUT_JOIN_SETTLES NO_CRASHES
+partners   bad_lost_copy      WITHOUT_VACANCY NO_CRASHES
+partners   bad_stuck          WITHOUT_E4 NO_CRASHES
+partners   bad_witness        WITNESS=1    # after two crashes, a member with a torn post applies what it has fetched
+partners   bad_witness        WITNESS=2    # both members fetch their posts of one batch
+partners   bad_witness        WITNESS=3    # every batch and the eviction are applied, in spite of two crashes
+
 # The locks. Intact: the draft with the corrected clauses.
 locks   ok                 HOLDS=2 COMBINED=1 FROZEN
 locks   ok                 HOLDS=3 FROZEN

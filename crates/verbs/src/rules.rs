@@ -66,6 +66,14 @@ pub enum Rule {
     D8,
     /// A cut is applied only when three of the five witnesses have stored it.
     E8,
+    /// A late post counts only when three partners have copies of it, and the sequencer's and the spares' posts never do.
+    E1,
+    /// A writer asks its own node for a ruling only if that had confirmed its post before the batch was ready.
+    E2,
+    /// A partner gives a member only a whole copy of that member's post.
+    E3,
+    /// A partner keeps an evicted writer's copies until the eviction has settled.
+    E4,
     /// Where members may lag, every holder logs its shards.
     E5,
     /// Such an epoch's last cut is committed before it is applied, and new holders copy what a holder that is left out may lack.
@@ -131,8 +139,8 @@ mod sabotage {
         let Ok(names) = std::env::var("FARLINE_WITHOUT") else { return 0 };
         let rules = [
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11,
-            C12, D2, E9, D1, D4, D5, D8, E8, E5, E6, E7, E14, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7,
-            G1, G2, G3, G4,
+            C12, D2, E9, D1, D4, D5, D8, E8, E1, E2, E3, E4, E5, E6, E7, E14, L1, L2, L3, L4, L5, B1, B2, B3,
+            B4, B5, B6, B7, G1, G2, G3, G4,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

@@ -182,8 +182,11 @@ impl World {
     }
 
     fn is_backed(&self, host: &Host, batch: BatchId, addition: Addition) -> bool {
-        let _ = (host, batch, addition);
-        false
+        let Some(map) = host.node.map() else { return false };
+        map.placement(addition.place.shard()).holders.iter().any(|holder| {
+            let holder = map.members[holder.index()].id;
+            self.gives(host, addition, |node, place, slot| node.replay_backed(batch, holder, place, slot))
+        })
     }
 
     /// Whether the edits that `replay` finds on a node make the change.

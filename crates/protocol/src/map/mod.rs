@@ -4,7 +4,7 @@
 //! is drawn by `placement`, from a `survey` of what the members have, and with regard to the `keepers` of the log and its `tail`.
 //! A `loss` is what an operator has given up in a `salvage`. By a map's `lineage`, `bearing` tells a store that has gone
 //! back from one that has moved on. The members are sent a `difference` from the last map. A node that has been restarted
-//! speaks with the word of its `predecessor`.
+//! speaks with the word of its `predecessor`. Each writer has `partners`.
 
 mod arrangement;
 mod bearing;
@@ -14,6 +14,7 @@ mod keepers;
 mod lineage;
 mod loss;
 mod pairs;
+mod partners;
 mod placement;
 mod predecessor;
 mod roles;
@@ -30,6 +31,7 @@ pub use configuration::{Configuration, Ending, Founding, Opened, StandIn};
 pub use difference::{Difference, Members};
 pub use lineage::{GivenUp, Lineage};
 pub use loss::{Loss, Position};
+pub use partners::{PARTNERS, Teams};
 pub use placement::Succession;
 pub use predecessor::Predecessor;
 pub use salvage::Losses;

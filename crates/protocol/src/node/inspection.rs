@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::map::Base;
-use crate::model::ids::{BatchNumber, Incarnation, WriterId};
+use crate::model::ids::{BatchNumber, Incarnation, NodeId, WriterId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::model::rescued::Rescued;
 use crate::model::table::Place;
@@ -24,7 +24,7 @@ impl Node {
         self.replica.replay_logged(place, slot);
     }
 
-    /// Applies to `slot` the edits of `place` in its own post of a batch, if that is whole.
+    /// Applies to `slot` the edits of `place` in its own post of a batch, if that is whole or has been fetched.
     pub fn replay_posted(
         &self,
         (writer_id, incarnation, batch): (WriterId, Incarnation, BatchNumber),
@@ -32,6 +32,17 @@ impl Node {
         slot: &mut [u64],
     ) {
         self.replica.replay_posted(Session { writer_id, incarnation }, batch, place, slot);
+    }
+
+    /// The same for the copy that it keeps of another `holder`'s post, as a partner.
+    pub fn replay_backed(
+        &self,
+        (writer_id, incarnation, batch): (WriterId, Incarnation, BatchNumber),
+        holder: NodeId,
+        place: Place,
+        slot: &mut [u64],
+    ) {
+        self.replica.replay_backed((Session { writer_id, incarnation }, batch), holder, place, slot);
     }
 
     /// Its image of the slot at `place`, if it has one.

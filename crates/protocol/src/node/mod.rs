@@ -392,6 +392,7 @@ impl Node {
                     (rpc, cut, &members),
                 ));
             }
+            Request::Copies(question) => replica.give_copies(&question),
             Request::Preview(cut) => replica.preview(cut),
             Request::AddressSpace(bytes) => replica.try_address_space(shared, bytes),
             Request::FetchImages(question) => return Ok(replica.fetch_images(shared.now, rpc, question)),

@@ -14,6 +14,7 @@ use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
 use crate::wire::disks::{Synced, Tidings};
+use crate::wire::fetching::{CopyQuestion, FetchedPost};
 use crate::wire::imaging::{Batches, ImageQuestion};
 use crate::wire::log::{Image, LogRequest, LogResponse};
 use crate::wire::passing::Call;
@@ -116,6 +117,8 @@ pub enum Request {
     /// From the sequencer: this cut will be made, and the configuration store has no room for its events. Keep them,
     /// in case it ends the epoch without this member.
     Preview(CutMessage),
+    /// From a member that lacks posts, to their writers' partner, sealed or not: those of which it has copies.
+    Copies(CopyQuestion),
     /// From a follower: some of the log.
     Log(LogRequest),
     /// From the sequencer to a spare: get an image of each record that these batches change, and respond only then.
@@ -357,6 +360,8 @@ pub enum Response {
     Status(Status),
     /// The response to a seal.
     Sealed(Box<Sealed>),
+    /// The posts of which a partner has whole copies.
+    Copies(Vec<FetchedPost>),
     /// Some of the log.
     Log(LogResponse),
     /// What the node waits for.

@@ -2,6 +2,7 @@
 
 pub mod directions;
 pub mod disks;
+pub mod fetching;
 pub mod forwarding;
 pub mod layout;
 pub mod log;
@@ -15,6 +16,7 @@ pub mod tail;
 pub mod version;
 
 pub(crate) mod checks;
+pub(crate) mod delivery;
 pub(crate) mod edits;
 pub(crate) mod fanout;
 pub(crate) mod heartbeat;

@@ -303,7 +303,7 @@ impl Acknowledgements {
         );
         let mut request = outbox.request(sequencer, key, tag);
         for batch in batches.iter().filter(|batch| batch.is_ready && batch.number > self.closed) {
-            batch.posts.recipients.tell(session.writer_id, batch.number, &mut request);
+            batch.delivery.posts.recipients.tell(session.writer_id, batch.number, &mut request);
         }
         if let Some(scope) = self.scope {
             request.write(CONTROL, control::scope(session.writer_id), &scope.to_line(session.incarnation));

@@ -8,14 +8,17 @@ use crate::Time;
 use crate::client::context::{Shared, purpose};
 use crate::client::lateness::Lateness;
 use crate::client::operation::{Failure, PREFETCH_AHEAD};
+use crate::map::COPIES;
 use crate::model::activity::Statistics;
 use crate::model::bounded::Guard;
 use crate::model::ids::{BatchNumber, CutNumber, MemberIndex, WaveNumber};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::table::Place;
 use crate::model::update::Outcome;
-use crate::wire::inbox::{Changes, Enclosures, Posts};
+use crate::wire::delivery::{Courier, Delivery, Parcel};
+use crate::wire::inbox::{Changes, Enclosures};
 use crate::wire::layout::{CONTROL, control};
+use farline_verbs::WorkRequest;
 use farline_verbs::rules::Rule;
 use smallvec::SmallVec;
 
@@ -45,24 +48,24 @@ pub struct Batch {
     pub load_bytes: usize,
     /// Whether the sequencer may have been told.
     pub is_ready: bool,
-    unanswered: usize,
     decided: Vec<Decided>,
     /// How many of its updates were refused, including those that have been reported.
     refused: u64,
-    vouchers: SmallVec<[Voucher; 3]>,
+    vouchers: SmallVec<[Voucher; 5]>,
+    /// E9: how many of them it can do without.
+    spare_vouchers: usize,
     /// What the sequencer has said, as one of those.
     closed: Option<[u64; 2]>,
     /// The updates that it takes to the combiner.
     pub forwarding: Vec<u64>,
     pub petitioning: Petitioning,
-    pub posts: Posts,
+    pub delivery: Delivery,
 }
 
 impl Batch {
     pub fn begin(&mut self, number: BatchNumber, unreported: usize) {
         assert!(self.decided.is_empty(), "a batch is reused only when all its updates have been reported");
-        (self.number, self.is_ready, self.unanswered, self.refused, self.closed) =
-            (number, false, 0, 0, None);
+        (self.number, self.is_ready, self.refused, self.closed) = (number, false, 0, None);
         self.vouchers.clear();
         self.forwarding.clear();
         self.petitioning.begin(unreported);
@@ -97,12 +100,13 @@ impl Batch {
         committed.flat_map(|Decided { pending, .. }| pending.locked().map(|place| (place, pending.won_in)))
     }
 
-    pub fn is_answered(&self) -> bool {
-        self.unanswered == 0
+    /// R4 and E1: whether every member can come by its entries. Where none may lag, it waits for its vouchers too.
+    pub fn is_answered(&self, courier: &Courier) -> bool {
+        self.delivery.is_safe() && (courier.has_partners() || self.vouchers.is_empty())
     }
 
     /// WRITEs its `changes` to the inboxes. If it has refusals that need no cut, it also asks the witnesses to vouch for them.
-    pub fn post(&mut self, shared: &mut Shared, sender: &mut Sender, changes: &Changes) {
+    pub fn post(&mut self, shared: &mut Shared, sender: &mut Sender, courier: &Courier, changes: &Changes) {
         let map = sender.view.map();
         (self.serial, self.started) = (shared.serials.take(purpose::BATCH), shared.now);
         self.petitioning.local = sender.view.local_member;
@@ -112,50 +116,69 @@ impl Batch {
             ruling_words: self.petitioning.ruling_words(),
             also_told: self.petitioning.local,
         };
-        self.posts.encode(map, sender.session.incarnation, self.number, changes, enclosures);
+        self.delivery.posts.encode(map, sender.session.incarnation, self.number, changes, enclosures);
+        self.delivery.begin(shared.now);
         if self.refused > 0 && self.decided.iter().any(|update| update.ground < CutNumber::END) {
             self.vouchers.extend(map.witnesses().iter().map(|&member| Voucher {
                 member,
                 is_sequencer: member == map.sequencer(),
-                is_posted_to: self.posts.members().any(|posted| posted == member),
+                is_posted_to: self.delivery.concerns(member),
             }));
+            self.spare_vouchers = self.vouchers.len().saturating_sub(COPIES);
         }
-        let others =
-            self.vouchers.iter().filter(|voucher| !voucher.is_posted_to).map(|voucher| voucher.member);
-        self.unanswered =
-            self.posts.members().chain(others).inspect(|&member| self.request(sender, member)).count();
-    }
-
-    #[inline]
-    pub fn request(&self, sender: &mut Sender, member: MemberIndex) {
-        let (writer_id, voucher) =
-            (sender.session.writer_id, self.vouchers.iter().find(|it| it.member == member));
-        let mut request = sender.request(member, self.serial, Kind::Post(member));
-        if voucher.is_none_or(|voucher| voucher.is_posted_to) {
-            self.posts.post(member, writer_id, self.number, &mut request);
-        }
-        if voucher.is_some() {
-            const _: () = assert!(control::READABLE_UNTIL == control::CLOSED + 8);
-            request.read(CONTROL, 2, [control::CLOSED]);
+        self.deliver(shared, sender, courier);
+        for voucher in self.vouchers.iter().filter(|voucher| !voucher.is_posted_to) {
+            self.ask_only_to_vouch(sender, voucher.member);
         }
     }
 
-    pub fn on_response(&mut self, member: MemberIndex, words: &[u64]) {
-        assert!(self.unanswered > 0, "a batch got more responses than it made requests");
-        self.unanswered -= 1;
-        let position = self.vouchers.iter().position(|voucher| voucher.member == member);
+    /// Sends the posts and copies that are due.
+    pub fn deliver(&mut self, shared: &mut Shared, sender: &mut Sender, courier: &Courier) {
+        let Batch { delivery, vouchers, serial, number, .. } = self;
+        let wake = delivery.drive(shared.now, courier, (sender.session, *number), |parcel, fill| {
+            let request = &mut sender.request(parcel.to, *serial, Kind::Post(parcel));
+            fill(request);
+            if vouchers.iter().any(|voucher| Parcel::post(voucher.member) == parcel) {
+                ask_to_vouch(request);
+            }
+        });
+        shared.wake = shared.wake.min(wake);
+    }
+
+    fn ask_only_to_vouch(&self, sender: &mut Sender, member: MemberIndex) {
+        ask_to_vouch(&mut sender.request(member, self.serial, Kind::Post(Parcel::post(member))));
+    }
+
+    /// The parcel's link has broken.
+    pub fn repeat(&mut self, now: Time, sender: &mut Sender, courier: &Courier, parcel: Parcel) {
+        if self.vouchers.iter().any(|it| Parcel::post(it.member) == parcel && !it.is_posted_to) {
+            self.ask_only_to_vouch(sender, parcel.to);
+        }
+        self.delivery.on_break(courier, parcel, now);
+    }
+
+    pub fn on_response(&mut self, courier: &mut Courier, parcel: Parcel, words: &[u64]) {
+        self.delivery.on_response(courier, self.serial, parcel);
+        let position = self.vouchers.iter().position(|voucher| Parcel::post(voucher.member) == parcel);
         if position.is_some_and(|position| self.vouchers.remove(position).is_sequencer) {
             self.closed = words.last_chunk().copied();
         }
     }
 
-    /// L5: once, when every witness has answered under the writer's key, a cut that has closed. The session and its epoch
+    /// The sequencer is about to be told. E2: a node that lacks its post may still have an earlier batch's ruling in its place.
+    pub fn declare_ready(&mut self) {
+        self.is_ready = true;
+        self.petitioning.local.take_if(|&mut local| !self.delivery.has_reached(local) && Rule::E2.holds());
+    }
+
+    /// L5: once, when the sequencer and two other witnesses have answered under the writer's key, a cut that has closed. The session and its epoch
     /// then still stood after the updates of this batch, and of all before it, had been decided. Like a read, it needs
     /// the witnesses' lease too (C12).
     pub fn take_vouched(&mut self, lateness: &mut Lateness) -> Option<CutNumber> {
         let is_vouched = |&mut [closed, readable_until]: &mut [u64; 2]| {
             let until = lateness.assure(self.started, CutNumber(closed), readable_until).until;
-            (self.vouchers.is_empty() && (self.started < until || !Rule::C12.holds())) || !Rule::L5.holds()
+            (self.vouchers.len() <= self.spare_vouchers && (self.started < until || !Rule::C12.holds()))
+                || !Rule::L5.holds()
         };
         self.closed.take_if(is_vouched).map(|[closed, _]| CutNumber(closed))
     }
@@ -242,4 +265,9 @@ impl Batch {
         posted.for_each(|mut update| update.pending.give_up(shared));
         self.undo(shared, queues);
     }
+}
+
+fn ask_to_vouch(request: &mut WorkRequest) {
+    const _: () = assert!(control::READABLE_UNTIL == control::CLOSED + 8);
+    request.read(CONTROL, 2, [control::CLOSED]);
 }

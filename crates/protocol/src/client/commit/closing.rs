@@ -28,6 +28,7 @@ impl Writer {
             self.acknowledgements.untold_ruling_bytes +=
                 batch.petitioning.ruling.as_ref().map_or(0, Ruling::bytes_max);
             batch.report(shared, &mut self.queues);
+            self.repeats.forget(batch.serial);
             self.unsettled.push_back((batch.number, batch.load_bytes));
             self.spare_batches.push(batch);
         }
@@ -48,12 +49,14 @@ impl Writer {
         closed.for_each(|batch| batch.petitioning.ask(sender, batch.serial, batch.number));
     }
 
-    /// R4: a batch is ready only when it, and all before it, are in memory on every replica.
+    /// R4: a batch is ready only when it, and all before it, are in memory on every replica, or else on partners (E1).
     pub(super) fn declare_ready(&mut self) {
-        let posted = self.batches.iter_mut().take_while(|batch| batch.is_answered() || !Rule::R4.holds());
+        let posted =
+            self.batches.iter_mut().take_while(|batch| batch.is_answered(&self.courier) || !Rule::R4.holds());
         for batch in posted.filter(|batch| !batch.is_ready) {
             assert!(batch.number > self.acknowledgements.ready, "batches become ready in order");
-            (batch.is_ready, self.acknowledgements.ready) = (true, batch.number);
+            batch.declare_ready();
+            self.acknowledgements.ready = batch.number;
             batch.add_statistics(&mut self.acknowledgements.statistics);
         }
     }

@@ -54,11 +54,11 @@ impl Writer {
         if self.changes.has_unguarded_edits() {
             self.acknowledgements.edited = batch.number;
         }
-        batch.post(shared, sender, &self.changes);
+        batch.post(shared, sender, &self.courier, &self.changes);
         if batch.awaits_vouchers() && !lateness.has_comparison() {
             lateness.compare_clocks(shared, sender.view, sender.outbox);
         }
-        self.acknowledgements.occupancy.note(batch.number, &batch.posts);
+        self.acknowledgements.occupancy.note(batch.number, &batch.delivery.posts);
         self.steps_begun.push(CommitStep::Post);
         self.batches.push_back(batch);
     }

@@ -48,6 +48,7 @@ use crate::model::ids::{BatchNumber, Epoch, Incarnation};
 use crate::model::stages::{Census, Stage};
 use crate::model::table::Place;
 use crate::timing::{HEARTBEAT_INTERVAL, READY_AGE_MAX};
+use crate::wire::delivery::Courier;
 use crate::wire::forwarding::Errand;
 use crate::wire::inbox::{Changes, Session};
 use crate::wire::message::{ClientMetadata, SHARDS_ARE_CLOSED, why_no_updates};
@@ -108,6 +109,7 @@ pub struct Writer {
     /// The loads of the batches that have closed, and that it does not know to have settled. They still take memory on nodes.
     unsettled: VecDeque<(BatchNumber, usize)>,
     spare_batches: Vec<Batch>,
+    courier: Courier,
     /// From a batch's post to its report.
     usual_commit: Usual,
     repeats: Repeats,
@@ -205,10 +207,15 @@ impl Writer {
     fn take_response(&mut self, serial: u32, kind: Kind, result: Result<&[u64], Fault>) -> bool {
         let Locking { holds, waves, releases, news, .. } = &mut self.locking;
         let mut batches = self.batches.iter_mut().filter(|batch| batch.serial == serial);
+        if let Kind::Post(parcel) = kind {
+            self.courier.on_end(serial, parcel);
+        }
         match (result, kind) {
             (result, Kind::Evicted) => self.stale.on_response(serial, result.unwrap_or_default()),
             (Ok(words), Kind::Lock(index)) => *news += waves.on_response(holds, serial, index, words),
-            (Ok(words), Kind::Post(member)) => batches.for_each(|batch| batch.on_response(member, words)),
+            (Ok(words), Kind::Post(parcel)) => {
+                batches.for_each(|batch| batch.on_response(&mut self.courier, parcel, words))
+            }
             (Ok(words), Kind::Ruling) => {
                 if !batches.all(|batch| batch.petitioning.on_response(words)) {
                     return false;
@@ -216,7 +223,10 @@ impl Writer {
             }
             (Ok(_), Kind::Release) => releases.on_response(serial),
             (Err(fault), _) => {
-                let is_awaited = batches.next().is_some() || waves.has(serial) || releases.has(serial);
+                let is_awaited = batches
+                    .any(|batch| kind == Kind::Ruling || !batch.is_answered(&self.courier))
+                    || waves.has(serial)
+                    || releases.has(serial);
                 return !is_awaited
                     || (matches!(fault, Fault::Broken(_)) && self.repeats.note_broken(serial, kind));
             }
@@ -252,7 +262,8 @@ impl Writer {
         }
         self.take_acknowledgements(shared, lateness);
         let sender = &mut Sender { view, outbox, session };
-        self.repeat_broken(sender);
+        self.repeat_broken(shared.now, sender);
+        self.batches.iter_mut().for_each(|batch| batch.deliver(shared, sender, &self.courier));
         self.ask_for_rulings(sender);
         self.stale.ask(shared, sender);
         self.locking.waves.note_progress(shared.now);
@@ -290,13 +301,13 @@ impl Writer {
         self.queues.ask_to_be_woken(shared);
     }
 
-    fn repeat_broken(&mut self, sender: &mut Sender) {
+    fn repeat_broken(&mut self, now: Time, sender: &mut Sender) {
         for (serial, kind) in self.repeats.due.drain(..) {
             match kind {
                 Kind::Lock(index) => self.locking.waves.repeat(sender, &self.locking.holds, serial, index),
-                Kind::Post(member) => {
-                    let batches = self.batches.iter().filter(|batch| batch.serial == serial);
-                    batches.for_each(|batch| batch.request(sender, member));
+                Kind::Post(parcel) => {
+                    let batches = self.batches.iter_mut().filter(|batch| batch.serial == serial);
+                    batches.for_each(|batch| batch.repeat(now, sender, &self.courier, parcel));
                 }
                 Kind::Ruling => {
                     let batches = self.batches.iter_mut().filter(|batch| batch.serial == serial);

@@ -4,6 +4,7 @@ use super::policy::REPEATS_MAX;
 use crate::HashMap;
 use crate::client::context::{View, purpose};
 use crate::model::ids::MemberIndex;
+use crate::wire::delivery::Parcel;
 use crate::wire::inbox::Session;
 use crate::wire::tags::{self, PART_BITS};
 use farline_verbs::{Outbox, Peer, WorkRequest};
@@ -16,8 +17,8 @@ const INDEX_BITS: u32 = PART_BITS - 3;
 pub enum Kind {
     /// Takes the locks in this part of a wave.
     Lock(usize),
-    /// Writes a batch to this member's inbox.
-    Post(MemberIndex),
+    /// Writes a batch to a member's inbox, or copies of its late posts to a partner's.
+    Post(Parcel),
     /// Frees locks.
     Release,
     /// Fetches the ruling on a batch.
@@ -31,7 +32,7 @@ impl Kind {
     fn part(self) -> usize {
         let (kind, index) = match self {
             Kind::Lock(index) => (0, index),
-            Kind::Post(member) => (1, member.index()),
+            Kind::Post(parcel) => (1, parcel.index()),
             Kind::Release => (2, 0),
             Kind::Ruling => (3, 0),
             Kind::Evicted => (4, 0),
@@ -46,7 +47,7 @@ impl Kind {
         let index = part % (1 << INDEX_BITS);
         match part >> INDEX_BITS {
             0 => Kind::Lock(index),
-            1 => Kind::Post(MemberIndex(index as u16)),
+            1 => Kind::Post(Parcel::at(index)),
             2 => Kind::Release,
             3 => Kind::Ruling,
             _ => Kind::Evicted,
@@ -96,6 +97,13 @@ impl Repeats {
     pub fn note_answered(&mut self, serial: u32, kind: Kind) {
         if !self.times.is_empty() {
             self.times.remove(&(serial, kind));
+        }
+    }
+
+    /// A batch is over, though some of its posts may never have been answered.
+    pub fn forget(&mut self, serial: u32) {
+        if !self.times.is_empty() {
+            self.times.retain(|&(it, _), _| it != serial);
         }
     }
 }

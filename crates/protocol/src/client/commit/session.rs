@@ -13,6 +13,7 @@ use crate::model::session_outcome::SessionOutcome;
 use crate::model::slot::Lock;
 use crate::model::table::Place;
 use crate::timing::{CLIENT_RETRY_INTERVAL, PATIENCE, RETRY_INTERVAL_MAX, retry_interval};
+use crate::wire::delivery::Courier;
 use crate::wire::inbox::Session;
 use crate::wire::message::{ClientMetadata, Response};
 use crate::wire::passing::Call;
@@ -108,7 +109,7 @@ impl Writer {
         (self.stale, self.joined) = (Stale::new(metadata.map.epoch, oldest_standing), shared.now);
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         self.queues.forwarded_max = forwarded_max(writer_id);
-        self.last_batch = BatchNumber(0);
+        (self.last_batch, self.courier) = (BatchNumber(0), Courier::new(&metadata.map, writer_id));
         self.unsettled.clear();
         self.just_joined = true;
         (self.next_join, self.joining_since) = (Time::ZERO, None);

@@ -1,5 +1,6 @@
-//! Copies a cut's entries out of the inboxes, and finds whether they are all that were meant for this node (R4).
+//! Copies a cut's entries out of the inboxes, or from among those that have been fetched, and finds whether they are all that were meant for this node (R4).
 
+use super::fetched::Fetched;
 use crate::model::bounded::Refusals;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex};
 use crate::model::metadata::{Cut, Metadata};
@@ -16,7 +17,8 @@ pub const KEPT_WORDS: usize = 1 << 20;
 #[derive(Debug)]
 pub struct Batch {
     pub writer: Incarnation,
-    pub posted: Posted,
+    /// Unless it has been fetched.
+    pub posted: Option<Posted>,
     /// Where its entries are among the bytes that have been gathered.
     pub entries: Range<usize>,
     pub refusals: Refusals,
@@ -36,7 +38,13 @@ impl Gathered {
     }
 
     /// Takes the posts of the `cut` that follows the `metadata`, and returns whether all those for `me` were there, and whole.
-    pub fn take(&mut self, inboxes: &Region, metadata: &Metadata, cut: &Cut, me: MemberIndex) -> bool {
+    pub fn take(
+        &mut self,
+        (inboxes, fetched): (&Region, &Fetched),
+        metadata: &Metadata,
+        cut: &Cut,
+        me: MemberIndex,
+    ) -> bool {
         if self.words.capacity() > KEPT_WORDS.max(8 * self.words.len()) {
             self.words = Vec::new();
         }
@@ -48,8 +56,10 @@ impl Gathered {
             let writer = Session { writer_id: advance.writer_id, incarnation };
             for batch in (session_outcome.last_batch.0 + 1..=advance.batch.0).map(BatchNumber) {
                 let ruling = rulings.next_if(|it| (it.writer_id, it.batch) == (writer.writer_id, batch));
-                if let Some(posted) = Posted::find(inboxes, writer, batch)
-                    && let Some(entries) = posted.copy_if_whole(inboxes, &mut self.words)
+                let posted = Posted::find(inboxes, writer, batch);
+                let found = posted.and_then(|it| Some((posted, it.copy_if_whole(inboxes, &mut self.words)?)));
+                if let Some((posted, entries)) =
+                    found.or_else(|| Some((None, self.append(fetched.get(incarnation, batch)?))))
                 {
                     let refusals = ruling.map(|it| it.refusals.clone()).unwrap_or_default();
                     self.batches.push(Batch { writer: incarnation, posted, entries, refusals });
@@ -57,5 +67,12 @@ impl Gathered {
             }
         }
         self.batches.len() as i64 == cut.posts.of(me) || !Rule::R4.holds()
+    }
+
+    fn append(&mut self, entries: &[u8]) -> Range<usize> {
+        let range = self.bytes().len()..self.bytes().len() + entries.len();
+        self.words.resize(range.end.div_ceil(8), 0);
+        self.words.as_mut_bytes()[range.clone()].copy_from_slice(entries);
+        range
     }
 }

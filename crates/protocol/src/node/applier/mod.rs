@@ -1,10 +1,11 @@
 //! The applier: it writes the cuts into the serving replicas, and sets aside what the log needs of them.
 //!
 //! It applies each cut in the order (writer, batch, position), the same on every node, so replicas
-//! stay identical. The cut's entries are `gathered` from the inboxes, and `plan` sorts them by record, so that each slot is
+//! stay identical. The cut's entries are `gathered` from the inboxes, or `fetched` from partners, and `plan` sorts them by record, so that each slot is
 //! written once (R3). `lane` writes them, and `history` keeps the versions that it replaces. The same lanes `replay` the
 //! log into the followers. `tail` holds the cuts that have yet to settle.
 
+mod fetched;
 mod gathered;
 mod history;
 mod lane;
@@ -24,11 +25,14 @@ use crate::timing::RETRY_INTERVAL;
 use crate::wire::inbox::Posted;
 use crate::wire::layout::{self, CONTROL, INBOXES, control};
 use crate::wire::log::{Chunk, Entry};
-use farline_verbs::{LINE_BYTES, LINE_WORDS, Memory, Region};
+use farline_verbs::rules::Rule;
+use farline_verbs::{LINE_BYTES, LINE_WORDS, Memory, Outbox, Region};
+use fetched::Fetched;
 use gathered::Gathered;
 use history::History;
 use lane::Lane;
 use plan::{CutWork, Plan, lane_of};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use tail::Tail;
@@ -64,6 +68,9 @@ pub struct Applier {
     pub tail: Tail,
     preparation: Preparation,
     gathered: Gathered,
+    pub fetched: Fetched,
+    /// The evicted writers whose pages it has yet to give back, each with the cut of its eviction.
+    evicted: VecDeque<(CutNumber, WriterId)>,
     /// R10: a cut that is applied after the seal grants no key.
     pub grants_keys: bool,
 }
@@ -93,6 +100,8 @@ impl Applier {
             tail: Tail::default(),
             preparation: Preparation::Unplanned,
             gathered: Gathered::default(),
+            fetched: Fetched::default(),
+            evicted: VecDeque::new(),
             grants_keys: false,
         })
     }
@@ -170,13 +179,18 @@ impl Applier {
     }
 
     fn gather(&mut self, role: &Role, cut: &Cut) {
-        if self.gathered.take(&self.inboxes, &self.metadata, cut, role.me) {
+        if self.gathered.take((&self.inboxes, &self.fetched), &self.metadata, cut, role.me) {
             self.lanes.iter_mut().for_each(|lane| lane.done = None);
             self.preparation = Preparation::Planned;
-        } else if std::mem::replace(&mut self.preparation, Preparation::LacksPosts) != Preparation::LacksPosts
-        {
-            let (whole, posted) = (self.gathered.batches.len(), cut.posts.of(role.me));
-            tracing::error!(cut = %cut.number, whole, posted, "not applying a cut, since a post is missing or damaged");
+        } else {
+            self.preparation = Preparation::LacksPosts;
+        }
+    }
+
+    /// E2: asks the partners for the posts that keep it from applying its next cut, if any do.
+    pub fn fetch(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
+        if self.is_applying() && self.lacks_posts() {
+            self.fetched.ask(shared, role, (&self.inboxes, &self.metadata, &self.tail.unapplied), outbox);
         }
     }
 
@@ -210,7 +224,10 @@ impl Applier {
         }
         // No writer uses one of these places again before this cut has settled.
         let writers = self.metadata.sessions.len();
-        self.gathered.batches.iter().for_each(|batch| batch.posted.discard_excess(&self.inboxes, writers));
+        let posts = self.gathered.batches.iter().filter_map(|batch| batch.posted);
+        posts.for_each(|posted| posted.discard_excess(&self.inboxes, writers));
+        self.fetched.forget(&self.metadata, &cut);
+        self.discard_evicted(cut.settled);
         self.metadata.take_batches(&cut);
         for event in &cut.events {
             self.change_keys(role, event);
@@ -345,7 +362,7 @@ impl Applier {
         self.lanes.iter_mut().for_each(|lane| lane.history.prefault_ahead(shared));
     }
 
-    fn change_keys(&self, role: &Role, event: &Event) {
+    fn change_keys(&mut self, role: &Role, event: &Event) {
         match *event {
             Event::Join(writer_id, writer) if self.grants_keys => {
                 // The last writer with this id left its acknowledgement.
@@ -354,12 +371,32 @@ impl Applier {
             }
             Event::Evict(writer_id) => {
                 self.memory.revoke(role.map.writer_key(self.metadata.sessions[&writer_id].0));
-                // Its last batches are applied, and the next writer with this id has no key yet.
-                let ranges = layout::inbox_ranges(writer_id).into_iter();
-                ranges.filter(|it| it.end <= self.inboxes.bytes()).for_each(|it| self.inboxes.discard(it));
+                if role.lagging_max > 0 && Rule::E4.holds() {
+                    self.evicted.push_back((self.metadata.cut.next(), writer_id));
+                } else {
+                    // Its last batches are applied, and the next writer with this id has no key yet.
+                    self.discard_places(writer_id);
+                }
             }
             _ => {}
         }
+    }
+
+    /// E4: a partner keeps a writer's copies until its eviction has `settled`. If another has its id by then, or has had, the
+    /// pages are that one's.
+    fn discard_evicted(&mut self, settled: CutNumber) {
+        while let Some((_, writer_id)) = self.evicted.pop_front_if(|(cut, _)| *cut <= settled) {
+            let has_heir = self.metadata.sessions.contains_key(&writer_id)
+                || self.evicted.iter().any(|&(_, later)| later == writer_id);
+            if !has_heir {
+                self.discard_places(writer_id);
+            }
+        }
+    }
+
+    fn discard_places(&self, writer_id: WriterId) {
+        let ranges = layout::inbox_ranges(writer_id).into_iter();
+        ranges.filter(|it| it.end <= self.inboxes.bytes()).for_each(|it| self.inboxes.discard(it));
     }
 
     /// Forgets an epoch whose last cut has been applied, unless that lacks a post. A stored cut beyond that one is lost.
@@ -371,6 +408,7 @@ impl Applier {
             self.metadata.take(&cut);
         }
         self.inboxes.discard(0..self.inboxes.bytes());
+        (self.fetched, self.evicted) = Default::default();
         for lost in std::mem::take(&mut self.tail).unapplied {
             tracing::info!(cut = %lost.number, "dropping a stored cut that did not become the last of its epoch");
         }

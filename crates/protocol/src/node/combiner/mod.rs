@@ -17,14 +17,16 @@ mod pace;
 mod turns;
 
 use crate::Time;
-use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId, WriterId};
+use crate::map::Map;
+use crate::model::ids::{BatchNumber, Incarnation, TableId, WriterId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID};
 use crate::model::metadata::Metadata;
 use crate::model::tally::Tallying;
 use crate::node::arbiter::Arbiter;
 use crate::node::context::{Role, Shared, purpose};
 use crate::timing::{PATIENCE, RETRY_INTERVAL};
-use crate::wire::inbox::{Changes, Enclosures, Posts, Session};
+use crate::wire::delivery::{Courier, Delivery, Parcel};
+use crate::wire::inbox::{Changes, Enclosures, Session};
 use crate::wire::occupancy::Occupancy;
 use crate::wire::petition::Petition;
 use crate::wire::tags::{self, Label};
@@ -44,9 +46,7 @@ const PETITIONS_SHARE: u32 = 3;
 struct Posting {
     number: BatchNumber,
     serial: u32,
-    posts: Posts,
-    unsent: Vec<(MemberIndex, Time)>,
-    unanswered: usize,
+    delivery: Delivery,
     decided: Decided,
     has_bounded: bool,
     has_edits: bool,
@@ -54,7 +54,7 @@ struct Posting {
 
 impl Posting {
     fn is_ready(&self) -> bool {
-        self.unanswered == 0 && self.unsent.is_empty()
+        self.delivery.is_safe()
     }
 }
 
@@ -65,6 +65,7 @@ pub struct Combiner {
     holdings: Holdings,
     changes: Changes,
     posting: VecDeque<Posting>,
+    courier: Courier,
     last_batch: BatchNumber,
     closed_batch: BatchNumber,
     /// The last batch that may go in a cut.
@@ -83,14 +84,15 @@ pub struct Combiner {
 }
 
 impl Combiner {
-    pub fn new(epoch: Epoch) -> Combiner {
-        let me = Incarnation::combiner(epoch);
+    pub fn new(map: &Map) -> Combiner {
+        let me = Incarnation::combiner(map.epoch);
         Combiner {
             me,
             backlog: Backlog::default(),
             holdings: Holdings::new(me),
             changes: Changes::default(),
             posting: VecDeque::new(),
+            courier: Courier::new(map, COMBINER_ID),
             last_batch: BatchNumber(0),
             closed_batch: BatchNumber(0),
             imaged: BatchNumber(0),
@@ -197,10 +199,10 @@ impl Combiner {
     /// change a record.
     pub fn take_ready_batches(&mut self, posts: &mut Tallying) -> Option<(BatchNumber, Decided, bool)> {
         let mut taken = self.posting.pop_front_if(|batch| batch.number <= self.imaged)?;
-        posts.add(taken.posts.recipients.bits());
+        posts.add(taken.delivery.posts.recipients.bits());
         while let Some(next) = self.posting.pop_front_if(|batch| batch.number <= self.imaged) {
             assert_eq!(next.number, taken.number.next(), "the combiner's batches become ready in order");
-            posts.add(next.posts.recipients.bits());
+            posts.add(next.delivery.posts.recipients.bits());
             taken.number = next.number;
             taken.has_edits |= next.has_edits;
             next.decided
@@ -238,11 +240,16 @@ impl Combiner {
     pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
         if label.purpose == purpose::LOCK {
             self.backlog.lock_won |= self.holdings.on_response(shared.now, label, words);
-        } else if let Some(batch) = self.posting.iter_mut().find(|batch| batch.serial == label.serial) {
-            assert!(batch.unanswered > 0, "a batch got more responses than it made requests");
-            batch.unanswered -= 1;
-            if words.is_none() {
-                batch.unsent.push((MemberIndex(label.part as u16), shared.now + RETRY_INTERVAL));
+            return;
+        }
+        let parcel = Parcel::at(label.part);
+        self.courier.on_end(label.serial, parcel);
+        if let Some(Posting { delivery, .. }) =
+            self.posting.iter_mut().find(|batch| batch.serial == label.serial)
+        {
+            match words {
+                Some(_) => delivery.on_response(&mut self.courier, label.serial, parcel),
+                None => delivery.on_break(&self.courier, parcel, shared.now + RETRY_INTERVAL),
             }
         }
     }
@@ -272,17 +279,13 @@ impl Combiner {
         running: Duration,
     ) {
         self.holdings.pursue(shared, role, outbox, standing, running);
-        for batch in &mut self.posting {
-            for (member, _) in batch.unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
-                let tag = tags::tag(purpose::POST, batch.serial, member.index());
-                batch.posts.post(
-                    member,
-                    COMBINER_ID,
-                    batch.number,
-                    &mut outbox.request(role.peer(member), role.map.member_key(), tag),
-                );
-                batch.unanswered += 1;
-            }
+        let me = Session { writer_id: COMBINER_ID, incarnation: self.me };
+        for Posting { delivery, number, serial, .. } in &mut self.posting {
+            let wake = delivery.drive(shared.now, &self.courier, (me, *number), |parcel, fill| {
+                let tag = tags::tag(purpose::POST, *serial, parcel.index());
+                fill(&mut outbox.request(role.peer(parcel.to), role.map.member_key(), tag));
+            });
+            shared.wake = shared.wake.min(wake);
         }
     }
 
@@ -312,17 +315,16 @@ impl Combiner {
             return;
         }
         self.last_batch = number;
-        let mut posts = Posts::default();
+        let mut delivery = Delivery::default();
+        let posts = &mut delivery.posts;
         posts.encode(&role.map, self.me, number, &self.changes, Enclosures::default());
-        self.occupancy.note(number, &posts);
+        self.occupancy.note(number, posts);
         self.next_batch = pace::next_round(shared.now, role, posts.members().count());
-        let unsent = posts.members().map(|member| (member, shared.now)).collect();
+        delivery.begin(shared.now);
         self.posting.push_back(Posting {
             number,
             serial: shared.serials.take(purpose::POST),
-            posts,
-            unsent,
-            unanswered: 0,
+            delivery,
             decided,
             has_bounded,
             has_edits: self.changes.has_unguarded_edits(),

@@ -27,6 +27,7 @@ use crate::node::recovery::images::Images;
 use crate::node::recovery::log::{Log, Outlook};
 use crate::node::recovery::tail_copy::TailCopies;
 use crate::node::sequencer::Sequencer;
+use crate::wire::fetching::CopyQuestion;
 use crate::wire::layout::control;
 use crate::wire::log::{self, Chunk, LogRequest, LogResponse};
 use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection, Response, Version};
@@ -304,6 +305,14 @@ impl Replica {
         Response::Done
     }
 
+    /// E3: it needs no key, so a seal changes nothing. The copies go when the next map is opened.
+    pub fn give_copies(&mut self, question: &CopyQuestion) -> Response {
+        match self.under(question.cluster, question.epoch) {
+            Some(membership) => Response::Copies(question.answer(&membership.applier.inboxes)),
+            None => not_now("the node has another map"),
+        }
+    }
+
     pub fn serve_log(&mut self, request: LogRequest) -> Response {
         let Some(membership) = self.under(request.cluster, request.epoch) else {
             return not_now("the node has another map");
@@ -356,6 +365,10 @@ impl Replica {
         } else if label.purpose == purpose::IMAGE {
             let serving = self.membership.iter_mut().flat_map(|membership| &mut membership.serving);
             serving.for_each(|serving| serving.foresight.fetcher.on_response(label, words));
+        } else if label.purpose == purpose::FETCH {
+            for Membership { applier, .. } in self.membership.iter_mut() {
+                applier.fetched.on_response(&applier.metadata, label, words);
+            }
         } else if let Some(sequencer) = self.sequencer() {
             sequencer.on_response(shared, label, words);
         }
@@ -372,6 +385,7 @@ impl Replica {
         let is_sealed = self.is_sealed();
         let Some(membership) = &mut self.membership else { return Ok(()) };
         let has_finished_a_cut = membership.step(shared)?;
+        membership.applier.fetch(shared, &membership.role, outbox);
         // Well before half, at which members are replaced for the sake of the log.
         let is_room_short = membership.log_bytes() >= self.settings.log_bytes / 4;
         let room_ahead_bytes = if membership.log_bytes() < self.settings.log_bytes / 2 {

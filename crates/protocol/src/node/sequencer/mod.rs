@@ -87,7 +87,7 @@ impl Sequencer {
         Ok(Sequencer {
             metadata: applier.metadata.clone(),
             control: Arc::clone(&applier.control),
-            combiner: Combiner::new(role.map.epoch),
+            combiner: Combiner::new(&role.map),
             arbiter: Arbiter::new(settings.bounded_values),
             sessions: Sessions::new(shared.now, role, opened, applier),
             commands: Commands::new(role, applier),

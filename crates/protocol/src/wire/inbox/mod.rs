@@ -11,8 +11,10 @@
 //! Each batch that has yet to settle has a place of its own in the inbox, with the heading at its start. A node
 //! that a batch does not concern finds an older heading there. So does one whose post is missing, and only the cut's
 //! count of the `recipients` tells the two apart. The heading's checksum shows a post that is torn or overwritten.
+//! A partner's `copies` of other members' posts lie at the end of the same place.
 
 mod changes;
+mod copies;
 mod entries;
 mod grouping;
 mod heading;
@@ -23,6 +25,7 @@ mod recipients;
 mod tests;
 
 pub use changes::Changes;
+pub use copies::Copy;
 pub use entries::{Entry, Group, groups};
 pub use posted::{Posted, Session};
 pub use posts::{Enclosures, Posts};

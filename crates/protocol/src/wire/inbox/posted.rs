@@ -90,14 +90,15 @@ impl Posted {
         }
     }
 
-    /// Gives back the pages of its place beyond the share of one of so many `writers`, if it reaches that far.
+    /// Gives back its pages beyond the share of one of so many `writers`. Copies for others may lie behind it (E3).
     pub fn discard_excess(self, inboxes: &Region, writers: usize) {
-        let (places, place_bytes) =
-            if self.is_large { (LARGE_PLACES, LARGE_PLACE_BYTES) } else { (PLACES, PLACE_BYTES) };
+        let places = if self.is_large { LARGE_PLACES } else { PLACES };
         let kept_bytes = (KEPT_BYTES / (places * writers.max(1)) as u64).max(KEPT_OF_A_PLACE_BYTES_MIN);
         if 8 * self.heading.content_words() as u64 > kept_bytes {
             let start = self.entries_offset - (HEADING_BYTES + 8 * self.heading.ruling_words) as u64;
-            inboxes.discard(start + kept_bytes.next_multiple_of(LINE_BYTES)..start + place_bytes);
+            let end =
+                (self.entries_offset + 8 * self.heading.content_words() as u64).next_multiple_of(LINE_BYTES);
+            inboxes.discard(start + kept_bytes.next_multiple_of(LINE_BYTES)..end);
         }
     }
 

@@ -34,6 +34,7 @@ pub struct Posts {
     pub recipients: Recipients,
     /// By member: whether it is a spare of any shard.
     are_spares: Vec<bool>,
+    sequencer: MemberIndex,
     grouping: Grouping,
     pattern: Vec<u8>,
     entry: Vec<u8>,
@@ -61,6 +62,7 @@ impl Posts {
             bytes.extend([0; HEADING_BYTES]);
         });
         let (sequencer, Enclosures { ruling_words, also_told, .. }) = (map.sequencer(), enclosures);
+        self.sequencer = sequencer;
         for member in also_told.into_iter().chain([sequencer]) {
             self.by_member[member.index()].resize(HEADING_BYTES + 8 * ruling_words, 0);
         }
@@ -135,6 +137,18 @@ impl Posts {
         &self.by_member[member.index()]
     }
 
+    /// That of a member which the batch concerns.
+    pub(super) fn heading(&self, member: MemberIndex) -> Heading {
+        Heading::from_words(std::array::from_fn(|at| {
+            u64::from_le_bytes(self.bytes(member).as_chunks().0[at])
+        }))
+    }
+
+    /// E1: the sequencer reads its post before the batch is in a cut, and so does a spare (C8). Any other can fetch it later.
+    pub fn may_be_late(&self, member: MemberIndex) -> bool {
+        member != self.sequencer && !self.are_spares[member.index()]
+    }
+
     /// The members that the batch concerns.
     pub fn members(&self) -> impl Iterator<Item = MemberIndex> {
         (0..)
@@ -159,9 +173,7 @@ impl Posts {
     ) {
         let mut bytes = self.bytes(member);
         assert!(bytes.len() as u64 <= LARGE_PLACE_BYTES, "a batch would overrun its place in the inbox");
-        let heading =
-            Heading::from_words(std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at])));
-        if !fits_in_cell(bytes.len() as u64 / 8, heading.ruling_words as u64) {
+        if !fits_in_cell(bytes.len() as u64 / 8, self.heading(member).ruling_words as u64) {
             let (mut rest, skipped) = (&bytes[HEADING_BYTES..], HEADING_BYTES as u64);
             if bytes.len() as u64 > PLACE_BYTES {
                 request.write_bytes(INBOXES, layout::large_batch_offset(writer_id, batch) + skipped, rest);
