@@ -47,6 +47,7 @@ pub use checksum::verify_perhaps_old;
 pub use etcd::{active_nodes, await_handover, is_draining, nodes_known_here};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use farline_protocol::model::damaged::is_copy as is_damaged_copy;
+pub use farline_protocol::model::durability::{Durability, TroubledDisk};
 pub use jobs::Progress;
 pub use remnants::PerhapsOld;
 pub use repair::{Repair, StoreState, repair};

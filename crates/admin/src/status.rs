@@ -1,7 +1,7 @@
 //! What the cluster says of itself.
 
 use crate::restore::read_configuration;
-use crate::{Activity, CheckpointStatus, Outage, jobs, salvage};
+use crate::{Activity, CheckpointStatus, Durability, Outage, jobs, salvage};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_config::{ClusterName, EtcdHealth};
@@ -48,6 +48,9 @@ pub struct Status {
     pub etcd: Option<EtcdHealth>,
     /// The last checkpoint, and any failure since.
     pub checkpoint: CheckpointStatus,
+    /// How far the redo log has come, if any member keeps one and the sequencer has answered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub durability: Option<Durability>,
     /// What has happened, if the cluster waits for members that have been restarted, as after a power cut.
     pub outage: Option<Outage>,
 }
@@ -300,6 +303,8 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
             checkpoint.away = Some(state.to_string());
         }
     }
+    let sequencers = reports[map.sequencer().index()].as_mut();
+    let durability = sequencers.and_then(|report| report.durability.take()).map(|it| *it);
     let describe = |index: MemberIndex| {
         let (member, report) = (&map.members[index.index()], &mut reports[index.index()]);
         let own = report.take_if(|report| report.node == member.id);
@@ -346,6 +351,7 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
             .or(survey.store_trouble),
         nodes,
         checkpoint,
+        durability,
         outage,
         lost_records: survey.description.as_ref().map(salvage::lost_records).unwrap_or_default(),
     })

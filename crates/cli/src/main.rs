@@ -9,6 +9,7 @@ mod cluster;
 mod discard;
 mod down;
 mod drain;
+mod durability;
 mod exit;
 mod export;
 mod files;

@@ -12,7 +12,7 @@ use farline_workers::println;
 use serde::Serialize;
 
 use crate::arguments::Reporting;
-use crate::{awaited, safety, salvage};
+use crate::{awaited, durability, safety, salvage};
 
 /// Twice what a failover may take.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -96,6 +96,7 @@ fn print_table(Report { status, runs, awaited }: &Report, cluster: &str, offer: 
         let resuming = settings.as_ref().map_or(String::new(), |it| format!("it was begun as `{it}`, and "));
         println!("  {resuming}`farline discard {run}` drops it");
     }
+    status.durability.iter().flat_map(durability::describe).for_each(|line| println!("redo log: {line}"));
     safety::describe(&status.checkpoint).iter().for_each(|line| println!("checkpoints: {line}"));
     if let Some(outage) = &status.outage {
         println!("{}", safety::explain(outage, &status.checkpoint, cluster));

@@ -362,6 +362,7 @@ impl Host {
             frames_damaged: agent.frames_damaged,
             memory_bytes: self.memory_bytes,
             metrics: self.metrics.as_ref().map(|metrics| metrics.address),
+            durability: None,
             saving: Box::new(self.checkpoint_store.report(self.node.present())),
             activity,
         }

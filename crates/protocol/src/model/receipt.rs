@@ -4,6 +4,7 @@
 
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch};
+use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -146,7 +147,8 @@ impl Issue {
         };
         let ended = (last.number.history != history).then_some((last.number.history, applied));
         let earlier = last.earlier.iter().copied().chain(ended).collect();
-        let former = if self.is_last_in_force { &last.roll } else { &last.former }.clone();
+        let former = if self.is_last_in_force { &last.roll } else { &last.former };
+        let former = if Rule::P6.holds() { former } else { &roll }.clone();
         Receipt { origin: last.origin, number, claim, earlier, roll, former }
     }
 }

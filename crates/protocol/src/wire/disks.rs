@@ -2,6 +2,7 @@
 //!
 //! Neither names a roll, so neither grows with the cluster.
 
+use crate::model::history::History;
 use crate::model::ids::{CutNumber, ShardId};
 use crate::model::reach::Reach;
 use crate::model::receipt::{Claim, DiskId, ReceiptNumber};
@@ -33,6 +34,8 @@ pub struct Span {
 /// What a disk has synced, of the cluster and history of its node's map. Only the sequencer is told any of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Synced {
+    /// That history.
+    pub history: History,
     /// Its id.
     pub disk: Option<DiskId>,
     /// Its receipt.

@@ -2,6 +2,7 @@
 
 use crate::map::{COPIES, Difference, Floors, Inventory, Losses, Map, Member, Opened, Position, Predecessor};
 use crate::model::activity::Activity;
+use crate::model::durability::Durability;
 use crate::model::history::History;
 use crate::model::ids::{
     CutNumber, Epoch, Incarnation, JobId, MemberIndex, NodeId, OrderId, ShardId, TableId, WriterId,
@@ -707,6 +708,8 @@ pub struct Report {
     pub memory_bytes: u64,
     /// Where it serves metrics, if it does.
     pub metrics: Option<SocketAddr>,
+    /// If it is the sequencer, and any member keeps a redo log: how far the disks have come.
+    pub durability: Option<Box<Durability>>,
     /// How it stands with its checkpoints.
     pub saving: Box<crate::model::job::Saving>,
     /// What the node itself says.
