@@ -9,9 +9,10 @@ use super::cuts::{BatchId, Made};
 use super::{Addition, image, replayed};
 use crate::Violation;
 use crate::host::Host;
+use crate::network::paths::machine_of;
 use crate::stage::{Machine, ProcessId};
 use crate::world::World;
-use farline_protocol::map::COPIES;
+use farline_protocol::map::{COPIES, Member};
 use farline_protocol::model::table::Place;
 use farline_protocol::node::Node;
 use std::collections::BTreeSet;
@@ -33,8 +34,8 @@ struct Copies {
     whole: Machines,
     /// In a holder's own inbox, which is of use to nobody else.
     posted: Machines,
-    /// In a partner's copy of the batch.
-    backed: Machines,
+    /// In a partner's copy of a holder's post, which is of use to that holder alone. The partner comes first.
+    backed: BTreeSet<(Machine, Machine)>,
     logged: Machines,
     /// Who keeps its cut, for as long as no later map says that the cut has happened.
     cut: Option<Machines>,
@@ -42,13 +43,18 @@ struct Copies {
 
 impl Copies {
     fn all(&self) -> Machines {
-        [&self.whole, &self.posted, &self.backed, &self.logged].into_iter().flatten().copied().collect()
+        [&self.whole, &self.posted, &self.partners(), &self.logged].into_iter().flatten().copied().collect()
+    }
+
+    fn partners(&self) -> Machines {
+        self.backed.iter().map(|&(partner, _)| partner).collect()
     }
 
     /// Whether a `holder` that has the record can come by the change without the `crashed` machines.
     fn reach(&self, holder: Machine, crashed: [Machine; 2]) -> bool {
         let survives = |machines: &Machines| machines.iter().any(|it| !crashed.contains(it));
-        let has_entries = self.posted.contains(&holder) || survives(&self.backed);
+        let has_entries = self.posted.contains(&holder)
+            || self.backed.iter().any(|(partner, it)| *it == holder && !crashed.contains(partner));
         self.whole.contains(&holder)
             || survives(&self.logged)
             || (has_entries && self.cut.as_ref().is_none_or(survives))
@@ -70,8 +76,10 @@ impl World {
         }
         // A later batch may overwrite the cell with a value that has the bit too, so it is the first.
         let origin = batches.find(|&(_, batch)| {
-            self.all_hosts()
-                .any(|host| self.is_posted(host, batch, addition) || self.is_backed(host, batch, addition))
+            self.all_hosts().any(|host| {
+                self.is_posted(host, batch, addition)
+                    || !self.backed_holders(host, batch, addition).is_empty()
+            })
         });
         self.stage.diary.count("audit: a change is acknowledged before it is whole on three machines");
         self.unsettled.push(Unsettled { addition, origin });
@@ -150,12 +158,16 @@ impl World {
     fn copies(&self, &Unsettled { addition, origin }: &Unsettled) -> Copies {
         let made =
             origin.map(|(cut, _)| &self.cuts.made[cut]).filter(|it| self.map_after(it.epoch).is_none());
+        let backed = |partner: &Host| {
+            let holders =
+                origin.into_iter().flat_map(|(_, batch)| self.backed_holders(partner, batch, addition));
+            Vec::from_iter(holders.map(|holder| (self.stage[partner.id].machine, holder)))
+        };
         Copies {
             whole: self.whole_copies(addition),
             posted: self
                 .machines(|host| origin.is_some_and(|(_, batch)| self.is_posted(host, batch, addition))),
-            backed: self
-                .machines(|host| origin.is_some_and(|(_, batch)| self.is_backed(host, batch, addition))),
+            backed: self.all_hosts().flat_map(backed).collect(),
             logged: self.machines(|host| self.gives(host, addition, Node::replay_logged)),
             cut: made.map(|it| self.keepers_of(it).map(|host| self.stage[host.id].machine).collect()),
         }
@@ -181,12 +193,16 @@ impl World {
         self.gives(host, addition, |node, place, slot| node.replay_posted(batch, place, slot))
     }
 
-    fn is_backed(&self, host: &Host, batch: BatchId, addition: Addition) -> bool {
-        let Some(map) = host.node.map() else { return false };
-        map.placement(addition.place.shard()).holders.iter().any(|holder| {
-            let holder = map.members[holder.index()].id;
-            self.gives(host, addition, |node, place, slot| node.replay_backed(batch, holder, place, slot))
-        })
+    /// The holders for which a partner has a whole copy of the post, in a batch that makes the change.
+    fn backed_holders(&self, partner: &Host, batch: BatchId, addition: Addition) -> Vec<Machine> {
+        let Some(map) = partner.node.map() else { return Vec::new() };
+        let holders = map.placement(addition.place.shard()).holders.iter().map(|it| &map.members[it.index()]);
+        let is_backed = |holder: &&Member| {
+            self.gives(partner, addition, |node, place, slot| {
+                node.replay_backed(batch, holder.id, place, slot)
+            })
+        };
+        holders.filter(is_backed).map(|holder| machine_of(holder.address)).collect()
     }
 
     /// Whether the edits that `replay` finds on a node make the change.
@@ -197,12 +213,10 @@ impl World {
     /// The nodes that are alive and have the unsettled change which is on fewest, those with the whole record first.
     pub fn keepers_of_unsettled(&self) -> Vec<ProcessId> {
         let alive = |machine| self.hosts.keys().copied().find(|&id| self.stage[id].machine == machine);
-        let keepers = self.unsettled.iter().map(|it| self.copies(it)).map(
-            |Copies { whole, posted, backed, .. }| {
-                let others = &(&backed | &posted) - &whole;
-                Vec::from_iter(whole.into_iter().chain(others).filter_map(alive))
-            },
-        );
+        let keepers = self.unsettled.iter().map(|it| self.copies(it)).map(|copies| {
+            let others = &(&copies.partners() | &copies.posted) - &copies.whole;
+            Vec::from_iter(copies.whole.into_iter().chain(others).filter_map(alive))
+        });
         keepers.filter(|it| !it.is_empty()).min_by_key(Vec::len).unwrap_or_default()
     }
 }
