@@ -69,11 +69,16 @@ impl World {
             };
             let active = map.witnesses().iter().copied().chain(map.active());
             let mut monitors = active.chain(map.indexes().filter(has_every_cut));
-            let Some(coordinator) = monitors.find(|&member| !self.is_dead(&map, member)) else {
+            // E14: without three witnesses, all the active members that are left may have lagged.
+            let may_all_lag = map.lagging_max() > 0
+                && map.are_a_quorum(|witness| self.is_dead(&map, witness))
+                && map.active().filter(|&member| !self.is_dead(&map, member)).count() <= map.lagging_max();
+            let Some(coordinator) = monitors.find(|&member| !self.is_dead(&map, member) && !may_all_lag)
+            else {
                 // Nobody knows the last cut, so a salvage is refused, and only a restore is left.
                 return self.audit_losses(|_| true).map(|()| false);
             };
-            if map.witnesses().iter().all(|&member| self.is_dead(&map, member)) {
+            if map.are_a_quorum(|witness| self.is_dead(&map, witness)) {
                 self.stage.diary.count("operator: has no witness left");
             }
             let dead = map.indexes().filter(|&member| self.is_dead(&map, member));

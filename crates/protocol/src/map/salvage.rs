@@ -1,6 +1,6 @@
 //! The map with which the cluster goes on after an operator has given records up, and which records those are.
 
-use super::arrangement::{COPIES, Map, Member, Placement, Standing};
+use super::arrangement::{Map, Member, Placement, Standing};
 use super::configuration::StandIn;
 use super::loss::{Loss, Position};
 use super::survey::{Base, Survey};
@@ -108,12 +108,6 @@ impl<'a> Losses<'a> {
 }
 
 impl Map {
-    /// Whether so many witnesses are missing that they could commit a cut and serve reads, and the others know nothing of it.
-    pub fn misses_too_many_witnesses(&self, is_missing: impl Fn(MemberIndex) -> bool) -> bool {
-        let missing = self.witnesses().iter().filter(|&&witness| is_missing(witness)).count();
-        missing >= self.witnesses().len().min(COPIES)
-    }
-
     /// Its losses, given the records that are `rescued` in its epoch.
     #[inline]
     pub fn losses_but<'a>(&'a self, rescued: &'a Rescued) -> Losses<'a> {

@@ -18,12 +18,6 @@ pub struct TailCopy {
 }
 
 impl Map {
-    /// It is off until there are five witnesses, without which the last cut cannot be committed after two crashes.
-    pub(crate) fn ends_with_tail(&self) -> bool {
-        const IS_ON: bool = false;
-        IS_ON && self.lagging_max() > 0
-    }
-
     /// The copies without which this map may not follow the `old`, whose members are `level` if they stay and have applied its
     /// last cut. It lists the keepers of that stretch from then on.
     pub(crate) fn plan_tail_copies(&mut self, old: &Map, level: &[bool]) -> Vec<TailCopy> {

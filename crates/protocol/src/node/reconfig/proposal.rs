@@ -90,7 +90,7 @@ impl Proposal {
         };
         let was_active = self.base.map.index_of(node).is_some_and(|it| self.base.map.is_active(it));
         let end = last.cuts.last().map(|cut| cut.number);
-        self.base.map.ends_with_tail()
+        self.base.map.lagging_max() > 0
             || report.last == end
             || (report.last < end && *is_settled && was_active && report.status.has_metadata)
     }
@@ -197,7 +197,7 @@ impl Proposal {
         let map = &self.base.map;
         if let Some(cut) = replica
             .held_cut()
-            .filter(|cut| Some(cut.number) > applied && map.is_large() && !map.ends_with_tail())
+            .filter(|cut| Some(cut.number) > applied && map.is_large() && map.lagging_max() == 0)
         {
             let request = Request::Store(CutMessage::new(&self.base.map, cut.clone()));
             let peer = outbox.peer(member.address);

@@ -55,7 +55,7 @@ impl<'a> View<'a> {
         let current = |observed: &'a Observed| {
             observed.status.as_ref().filter(|it| it.map == Some((map.cluster, map.epoch)))
         };
-        let (statuses, may_lag) = (detector.nodes.iter().map(current).collect(), map.ends_with_tail());
+        let (statuses, may_lag) = (detector.nodes.iter().map(current).collect(), map.lagging_max() > 0);
         View { now, detector, statuses, given_up: &[], floor, may_lag, unable: &[] }
     }
 
@@ -162,7 +162,7 @@ impl<'a> View<'a> {
 
     /// Whether so many witnesses are `chosen` that one of them has every cut which three have stored.
     pub fn has_enough_witnesses(&self, chosen: &[bool]) -> bool {
-        !self.map().misses_too_many_witnesses(|witness| !chosen[witness.index()])
+        !self.map().are_a_quorum(|witness| !chosen[witness.index()])
     }
 
     /// E14: whether the `chosen` members can tell with which cut the epoch has ended, and which tables there are then.

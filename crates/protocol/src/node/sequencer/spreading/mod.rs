@@ -18,9 +18,6 @@ use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
 use storing::Storing;
 
-/// It is off until an epoch can end with a tail of several cuts.
-const CLOSES_EARLY: bool = false;
-
 #[derive(Debug)]
 pub struct Spreading {
     /// The open cut, until it has been stored.
@@ -69,7 +66,7 @@ impl Spreading {
     /// since some may be catching up.
     fn may_leave_laggards(&mut self, role: &Role, is_first: bool) -> bool {
         let Some((cut, lagging)) = self.applying.get(self.closed) else { return false };
-        if lagging > role.lagging_max || is_first || !CLOSES_EARLY {
+        if lagging > role.lagging_max || is_first {
             return false;
         }
         let has_applied = |&member: &_| member == role.me || self.applying.cuts_behind(member) == 0;

@@ -40,7 +40,7 @@ pub struct Storing {
 impl Storing {
     pub fn new(shared: &mut Shared, role: &Role, cut: &Cut) -> Storing {
         let mut storing = Storing::default();
-        if role.map.makes_cuts() && (role.lagging_max == 0 || !super::CLOSES_EARLY) && !cut.fits_in_store() {
+        if role.map.makes_cuts() && role.lagging_max == 0 && !cut.fits_in_store() {
             let others = role.map.active().filter(|&member| member != role.me);
             storing.ask(shared, Request::Preview(CutMessage::new(&role.map, cut.clone())), others);
         }
@@ -122,10 +122,8 @@ impl Storing {
             self.witnesses.extend(role.map.witnesses().iter().copied().filter(|&member| member != role.me));
             let others = self.witnesses.clone().into_iter();
             self.ask(shared, Request::Store(CutMessage::new(&role.map, cut.clone())), others);
-            if super::CLOSES_EARLY {
-                self.undone -=
-                    role.map.spare_witnesses() + usize::from(role.lagging_max > 0 && !Rule::E8.holds());
-            }
+            self.undone -=
+                role.map.spare_witnesses() + usize::from(role.lagging_max > 0 && !Rule::E8.holds());
             assert!(applier.store(role, cut.clone()), "the sequencer's own cut follows from its last");
         } else if role.map.reads_ask_store() && Rule::C9.holds() {
             shared.vouchers.asked += 1;
