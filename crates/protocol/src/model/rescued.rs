@@ -88,6 +88,10 @@ impl Rescued {
         self.edition
     }
 
+    pub(crate) fn pages(&self) -> &[Page] {
+        &self.pages
+    }
+
     pub(crate) fn pages_held(&self) -> u64 {
         self.pages.len() as u64
     }

@@ -10,6 +10,7 @@ use crate::node::busiest::Busiest;
 use crate::node::delays::{Clock, Delays, Gauge, Part};
 use crate::node::scan::Scan;
 use crate::node::strain::Strain;
+use crate::redo::{Feed, Sizes};
 use crate::wire::message::{self, MetadataVersion, Response};
 use crate::wire::tags;
 use farline_verbs::rules::Rule;
@@ -110,6 +111,8 @@ pub struct Settings {
     pub large_inboxes: usize,
     /// Who runs the lanes of a large cut side by side. With none, they run one after another.
     pub thread_pool: Option<Arc<dyn ThreadPool>>,
+    /// Whether it keeps a redo log, and by which sizes. Its host must then serve the [`Feed`].
+    pub redo: Option<Sizes>,
 }
 
 impl Settings {
@@ -138,6 +141,7 @@ impl Default for Settings {
             applier_lanes: 1,
             large_inboxes: WRITERS_MAX,
             thread_pool: None,
+            redo: None,
         }
     }
 }
@@ -191,6 +195,8 @@ pub struct Shared {
     pub vouchers: Vouchers,
     /// C12: no read of the latest state may begin after this moment.
     pub leased_until: Option<Time>,
+    /// What goes to the redo log, if the node keeps one.
+    pub feed: Option<Feed>,
     pub strain: Strain,
     pub totals: Totals,
     pub hottest: Busiest,
@@ -256,6 +262,8 @@ pub struct Role {
     pub short_shards: usize,
     /// Of how many shards it has a replica.
     pub shard_count: u64,
+    /// The shards of which it has a serving replica.
+    pub served: Vec<ShardId>,
     /// The shards that it logs.
     pub logged: Vec<ShardId>,
     /// The members that are a spare of any shard.
@@ -283,6 +291,7 @@ impl Role {
             lagging_max,
             short_shards: map.short_shards(),
             shard_count: map.shards_of(me).count() as u64,
+            served: map.shard_ids().filter(|shard| duties[shard.index()].serves).collect(),
             logged: map.shard_ids().filter(|shard| duties[shard.index()].logs).collect(),
             spares: map.shards.iter().flat_map(Placement::spares).copied().collect(),
             duties,

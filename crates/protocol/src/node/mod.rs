@@ -41,6 +41,7 @@ use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::{DISCARDED, Present, Progress, RESTORING};
 use crate::model::metadata::Metadata;
 use crate::model::stop::STOPPING;
+use crate::redo::Feed;
 use crate::wire::message::{
     self, BOOTSTRAPPED_ANEW, Command, REPAIRED, Rejection, Request, Response, SHARDS_ARE_CLOSED,
 };
@@ -96,6 +97,7 @@ impl Node {
                 cut_delays: Default::default(),
                 vouchers: Default::default(),
                 leased_until: None,
+                feed: settings.redo.map(|sizes| Feed::new(sizes, !me.id.0)),
                 strain: Default::default(),
                 totals: Totals::default(),
                 hottest: Busiest::default(),
@@ -118,6 +120,11 @@ impl Node {
     pub fn next_effect(&mut self) -> Option<Effect> {
         std::iter::from_fn(|| self.shared.effects.pop_front())
             .find_map(|it| self.incoming_bundles.collect(it))
+    }
+
+    /// What it has for its redo log, if it keeps one.
+    pub fn feed(&mut self) -> Option<&mut Feed> {
+        self.shared.feed.as_mut()
     }
 
     /// Takes what the configuration store holds, or `None` if it could not be reached.
@@ -322,7 +329,7 @@ impl Node {
         self.head.drive(&mut self.shared);
         self.ending.drive(&mut self.shared, &self.replica, outbox);
         self.replica.map().inspect(|map| self.clocks.drive(&mut self.shared, map, outbox));
-        Ok(self.shared.wake)
+        Ok(self.shared.feed.as_mut().map_or(Time::MAX, |feed| feed.drive(now)).min(self.shared.wake))
     }
 
     /// `None` means that the response comes later.

@@ -9,6 +9,7 @@ use crate::model::slot::{self, Ring, STAMP_WORD};
 use crate::model::table::Shape;
 use crate::node::context::{Effect, Role, Shared};
 use crate::node::scan::{HANDED_BYTES_MAX, Handover, Scan};
+use crate::redo::Feed;
 use crate::wire::layout;
 use farline_verbs::{LINE_BYTES, LINE_WORDS, Memory, Region};
 use std::io;
@@ -264,6 +265,7 @@ impl Tables {
 
     /// Gives all the memory back. A scan keeps what it needs, which no longer changes.
     pub fn release(self, shared: &mut Shared) {
+        shared.feed.iter_mut().for_each(Feed::end_all);
         self.stores.into_iter().for_each(|store| store.release(shared, &self.memory));
     }
 

@@ -19,6 +19,7 @@ pub trait Files {
     fn sync(&mut self, name: &str) -> io::Result<()>;
 
     /// Fills `bytes` from an offset on, and returns how many there were. That is fewer only at the end of the file.
+    /// A reader that begins at 0 is given what the disk has of the synced bytes, and not what some cache has.
     fn read_at(&mut self, name: &str, offset: u64, bytes: &mut [u8]) -> io::Result<usize>;
 
     /// Gives a file another name, in the place of any with that name.

@@ -27,14 +27,24 @@ pub struct Lane {
     /// How many of the plan's records are done, or `None` if the cut has not been planned yet.
     pub done: Option<usize>,
     slot: Vec<u64>,
+    /// Whether the node keeps a redo log, which takes the chunks of every serving replica.
+    has_redo_log: bool,
     /// By shard: the entries that it has logged of this cut, but for those in `full`.
     logged: Vec<ChunkMaker>,
     full: Vec<(ShardId, Vec<u8>)>,
 }
 
 impl Lane {
-    pub fn new(plan: Plan, history: History) -> Lane {
-        Lane { plan, history, done: None, slot: Vec::new(), logged: Vec::new(), full: Vec::new() }
+    pub fn new(plan: Plan, history: History, has_redo_log: bool) -> Lane {
+        Lane {
+            plan,
+            history,
+            done: None,
+            slot: Vec::new(),
+            has_redo_log,
+            logged: Vec::new(),
+            full: Vec::new(),
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -70,39 +80,38 @@ impl Lane {
                 }
             }
         }
-        if !work.role.logged.is_empty() {
+        if self.has_redo_log || !work.role.logged.is_empty() {
             self.log(work, done..first);
         }
         self.done = Some(first);
     }
 
-    /// Sets aside the changes to those of these records whose shards this node logs.
+    /// Sets aside the changes to those of these records whose shards this node logs, in memory or on disk.
     fn log(&mut self, work: &CutWork, records: Range<usize>) {
         self.logged.resize_with(work.role.map.shards.len(), ChunkMaker::default);
         for record in &self.plan.records()[records] {
-            if work.role.duty(record.shard).logs && record.has_edits() {
+            let duty = work.role.duty(record.shard);
+            if (duty.logs || duty.serves && self.has_redo_log) && record.has_edits() {
                 let (Store { shape, pinned, .. }, chunk) =
                     (&work.stores[usize::from(record.store)], &mut self.logged[record.shard.index()]);
                 let push_runs = |runs: &mut _| self.plan.push_runs(work.gathered.bytes(), record, runs);
                 chunk.push(work.cut, (shape.table, record.offset), pinned, push_runs);
                 if chunk.bytes().len() >= CHUNK_BYTES {
-                    self.full.push((record.shard, take(chunk)));
+                    self.full.push((record.shard, chunk.bytes().to_vec()));
+                    chunk.clear();
                 }
             }
         }
     }
 
     /// Hands over what it has logged of the cut. Its own buffers keep their size.
-    pub fn take_logged(&mut self) -> impl Iterator<Item = (ShardId, Vec<u8>)> {
-        let shards = self.logged.iter_mut().zip(0..).filter(|(chunk, _)| !chunk.bytes().is_empty());
-        self.full.drain(..).chain(shards.map(|(chunk, shard)| (ShardId(shard), take(chunk))))
+    pub fn drain_chunks(&mut self, mut take: impl FnMut(ShardId, &[u8])) {
+        self.full.drain(..).for_each(|(shard, bytes)| take(shard, &bytes));
+        for (chunk, shard) in self.logged.iter_mut().zip(0..).filter(|(chunk, _)| !chunk.bytes().is_empty()) {
+            take(ShardId(shard), chunk.bytes());
+            chunk.clear();
+        }
     }
-}
-
-fn take(chunk: &mut ChunkMaker) -> Vec<u8> {
-    let bytes = chunk.bytes().to_vec();
-    chunk.clear();
-    bytes
 }
 
 /// Writes one record of a serving replica. `slot` is room for a copy of it.

@@ -82,7 +82,9 @@ impl Applier {
         let inboxes = Arc::new(Region::sparse(layout::inboxes_bytes(settings.large_inboxes))?);
         memory.register_with_doorbell(CONTROL, Arc::clone(&control));
         memory.register(INBOXES, Arc::clone(&inboxes));
-        let lane = |(index, history)| Lane::new(Plan::new(index, settings.applier_lanes), history);
+        let lane = |(index, history)| {
+            Lane::new(Plan::new(index, settings.applier_lanes), history, settings.redo.is_some())
+        };
         Ok(Applier {
             lanes: History::for_lanes(memory, &control, settings)?
                 .into_iter()
@@ -303,6 +305,8 @@ impl Applier {
         for event in &cut.events {
             if let Event::Scan(command) = *event {
                 self.metadata.last_scan = Some(command.job);
+                // The disks can then be compared with it.
+                shared.feed.iter_mut().for_each(|feed| feed.want(self.metadata.cut));
                 self.tables.start_scan(shared, role, &self.metadata, command);
             }
         }
@@ -317,9 +321,22 @@ impl Applier {
         }
     }
 
-    /// The entries of the cut that has just been applied, for the shards that this node logs.
-    pub fn take_logged(&mut self) -> impl Iterator<Item = (ShardId, Vec<u8>)> {
-        self.lanes.iter_mut().flat_map(Lane::take_logged)
+    /// Hands the chunks of the cut that has just been applied to the redo log (P2), and returns those of the shards that
+    /// this node logs in memory.
+    pub fn take_chunks(&mut self, shared: &mut Shared, role: &Role) -> Vec<(ShardId, Chunk)> {
+        let (cut, mut logged) = (self.metadata.cut, Vec::new());
+        shared.feed.iter_mut().for_each(|feed| feed.follow(&role.map, role.me));
+        for lane in &mut self.lanes {
+            lane.drain_chunks(|shard, bytes| {
+                let duty = role.duty(shard);
+                logged.extend(duty.logs.then(|| (shard, Chunk { cut, bytes: bytes.to_vec() })));
+                shared.feed.iter_mut().filter(|_| duty.serves).for_each(|feed| feed.log(shard, cut, bytes));
+            });
+        }
+        if let Some(feed) = &mut shared.feed {
+            role.served.iter().for_each(|&shard| feed.advance(shard, CutNumber(cut.0 - 1), cut));
+        }
+        logged
     }
 
     /// Has each lane plan the cut, unless it has done so, and apply so many of its records.

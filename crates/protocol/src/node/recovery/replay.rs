@@ -105,7 +105,12 @@ impl Replayer {
                             follower.since = CutNumber::END;
                         }
                         has_more |= !is_all && (end != cursor || follower.search.source.is_none());
-                        fetched.push((shard, follower.base, follower.take(shared.now, member, piece)));
+                        let chunks = follower.take(shared.now, member, piece);
+                        if let Some(feed) = &mut shared.feed {
+                            feed.follow(&role.map, role.me);
+                            feed.log_replayed(cursor, &chunks, follower.applied);
+                        }
+                        fetched.push((shard, follower.base, chunks));
                     }
                 }
             }

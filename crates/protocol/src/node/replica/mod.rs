@@ -6,6 +6,7 @@
 
 mod budget;
 mod epochs;
+mod feeding;
 mod inspection;
 mod remnants;
 mod spare;
@@ -29,7 +30,7 @@ use crate::node::recovery::tail_copy::TailCopies;
 use crate::node::sequencer::Sequencer;
 use crate::wire::fetching::CopyQuestion;
 use crate::wire::layout::control;
-use crate::wire::log::{self, Chunk, LogRequest, LogResponse};
+use crate::wire::log::{self, LogRequest, LogResponse};
 use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection, Response, Version};
 use crate::wire::tags::Label;
 use farline_verbs::rules::Rule;
@@ -98,8 +99,7 @@ impl Membership {
         let is_finished = self.applier.step(shared, &self.role)?;
         if is_finished {
             let cut = self.applier.metadata.cut;
-            let chunks = self.applier.take_logged().map(|(shard, bytes)| (shard, Chunk { cut, bytes }));
-            let chunks = Vec::from_iter(chunks);
+            let chunks = self.applier.take_chunks(shared, &self.role);
             chunks
                 .iter()
                 .for_each(|(shard, chunk)| self.images.apply(&self.role, &mut self.applier, *shard, chunk));
@@ -407,6 +407,7 @@ impl Replica {
         // The tables must stand still while a cut is half applied, and a cut should not wait for this. But a slow
         // member may never be without one.
         if has_finished_a_cut || !applier.is_applying() {
+            feeding::between_cuts(shared, role, applier, serving.is_some());
             recovery.drive(shared, role, is_sealed, applier, &images.in_place, outbox)?;
             applier.tables.discard_some(shared, |shard| !images.in_place.terms(shard).is_empty());
             // A stand-in that is being handed images goes by where its own are.

@@ -1,0 +1,192 @@
+//! Writes a base for each serving replica that has no chain, and renews the oldest when the log has grown long (P3).
+//!
+//! The node copies a small piece at a time, between two cuts. So each piece is the state after one cut, no slot is torn,
+//! and the queue has pieces and chunks in the order in which they happened.
+
+use super::{Feed, SYNC_INTERVAL, Tip};
+use crate::Time;
+use crate::map::Map;
+use crate::model::ids::{CutNumber, ShardId, TableId};
+use crate::model::metadata::Metadata;
+use crate::model::reach::CATALOG;
+use crate::model::table::Shape;
+use crate::redo::catalog::Catalog;
+use crate::redo::format::Kind;
+use crate::redo::pieces;
+use farline_verbs::Region;
+use std::time::Duration;
+
+/// The node has at least this long for its other work between two pieces.
+const PIECE_INTERVAL: Duration = Duration::from_millis(1);
+/// P3: a base is renewed when the log since it began is so many times the node's tables.
+const RENEWAL_FACTOR: u64 = 2;
+/// A renewal copies at most so many bytes for each of the log, so that it takes no more than a share of the disk.
+const RENEWAL_PACE: u64 = 4;
+
+/// A serving member, between two cuts.
+pub struct Source<'a> {
+    pub map: &'a Map,
+    pub metadata: &'a Metadata,
+    /// Whether it has a serving replica of a shard.
+    pub serves: &'a dyn Fn(ShardId) -> bool,
+    /// The memory of one of the metadata's tables.
+    pub region: &'a dyn Fn(TableId) -> &'a Region,
+}
+
+/// The base that is being written.
+#[derive(Clone, Copy, Debug)]
+struct Scan {
+    shard: ShardId,
+    /// The next slot to copy.
+    table: TableId,
+    row: u64,
+    /// How much log there had been when it began, and how much it has copied.
+    began_at_bytes: u64,
+    copied_bytes: u64,
+    is_renewal: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Bases {
+    scan: Option<Scan>,
+    next_turn: Time,
+    /// What the pieces take that are in no parcel yet.
+    pub unsent_bytes: usize,
+    /// Once the writer has finished so many parcels, every shard has had a whole base in this run.
+    pub whole_after: Option<u64>,
+    piece: Vec<u8>,
+}
+
+impl Bases {
+    pub fn abandon(&mut self, shard: ShardId) {
+        self.scan.take_if(|scan| scan.shard == shard);
+    }
+}
+
+impl Feed {
+    /// Takes what only a serving member knows, and writes some more of the bases. Returns when to come again at the latest.
+    pub(crate) fn observe(&mut self, now: Time, source: &Source) -> Time {
+        self.now = now;
+        self.follow_catalog(source);
+        self.want(source.metadata.last_change);
+        if now >= self.bases.next_turn {
+            let has_more = self.may_begin() && self.write_bases(source);
+            self.bases.next_turn = now + if has_more { PIECE_INTERVAL } else { SYNC_INTERVAL };
+        }
+        self.bases.next_turn
+    }
+
+    fn follow_catalog(&mut self, &Source { map, metadata, .. }: &Source) {
+        let (Some(&Tip { through, .. }), (old, epoch)) = (self.tips.get(&CATALOG), &self.catalog) else {
+            return;
+        };
+        if (old.facts.table_changes, *epoch) != (metadata.table_changes, map.epoch) {
+            let new = Catalog::of(map, metadata);
+            if new != *old && metadata.cut == through.next() {
+                self.log(CATALOG, metadata.cut, &new.change_from(old));
+                self.want(metadata.cut);
+            } else if new != *old {
+                // It has not seen in which of the cuts between them that happened.
+                self.end(CATALOG);
+                self.bases.next_turn = Time::ZERO;
+            }
+            self.catalog = (new, map.epoch);
+        }
+        self.advance(CATALOG, through, metadata.cut);
+    }
+
+    /// Copies about one piece's worth. Returns whether any base is still due.
+    fn write_bases(&mut self, source: &Source) -> bool {
+        if let Some(scan) = self.bases.scan.filter(|scan| !(source.serves)(scan.shard)) {
+            self.end(scan.shard);
+        }
+        let (cut, mut room_bytes) = (source.metadata.cut, self.sizes.piece_bytes);
+        // The catalog is small, and nothing is covered without it.
+        if !self.tips.contains_key(&CATALOG) {
+            self.write_catalog(source);
+        }
+        while room_bytes > 0 {
+            let Some(mut scan) = self.bases.scan.take().or_else(|| self.begin_next(source)) else {
+                return false;
+            };
+            let is_ahead = scan.copied_bytes > RENEWAL_PACE * (self.log_bytes - scan.began_at_bytes);
+            let is_busy = self.queue.waiting_bytes.max(self.bases.unsent_bytes) >= self.sizes.window_bytes;
+            match source.metadata.tables.range(scan.table..).next() {
+                None => self.end_base(scan.shard, cut, scan.began_at_bytes),
+                Some((&table, entry)) if !is_busy && !(scan.is_renewal && is_ahead) => {
+                    let bytes = self.copy(cut, (entry.shape, (source.region)(table)), &mut scan, room_bytes);
+                    (room_bytes, self.bases.scan) = (room_bytes.saturating_sub(bytes), Some(scan));
+                }
+                Some(_) => {
+                    self.bases.scan = Some(scan);
+                    // Only more log lets a renewal go on, and an idle node should sleep.
+                    return is_busy || self.queue.has_unsent();
+                }
+            }
+        }
+        true
+    }
+
+    /// Begins the base that is most due, if any is.
+    fn begin_next(&mut self, source: &Source) -> Option<Scan> {
+        let served = Vec::from_iter(source.map.shard_ids().filter(|&shard| (source.serves)(shard)));
+        let table_bytes = source.metadata.shard_bytes().saturating_mul(served.len() as u64);
+        let limit = table_bytes.saturating_mul(RENEWAL_FACTOR).max(self.sizes.renewal_bytes_min);
+        let based_at = |feed: &Feed, shard| feed.tips.get(&shard).and_then(|tip| tip.based_at_bytes);
+        let is_due = |feed: &Feed, shard| based_at(feed, shard).is_none_or(|at| feed.log_bytes - at >= limit);
+        if is_due(self, CATALOG) {
+            self.write_catalog(source);
+        }
+        let oldest = served.into_iter().min_by_key(|&shard| based_at(self, shard));
+        let is_renewal = oldest.is_none_or(|shard| based_at(self, shard).is_some());
+        if is_renewal {
+            self.bases.whole_after.get_or_insert(self.queue.sent + u64::from(self.queue.has_unsent()));
+        }
+        let shard = oldest.filter(|&shard| is_due(self, shard))?;
+        self.begin_base(shard, source.metadata.cut);
+        Some(Scan {
+            shard,
+            table: TableId(0),
+            row: 0,
+            began_at_bytes: self.log_bytes,
+            copied_bytes: 0,
+            is_renewal,
+        })
+    }
+
+    /// Copies at least one slot, and returns how much it has passed.
+    fn copy(&mut self, cut: CutNumber, table: (Shape, &Region), scan: &mut Scan, room_bytes: u64) -> u64 {
+        let (shape, row) = (table.0, if table.0.table == scan.table { scan.row } else { 0 });
+        let run = shape.runs(scan.shard, row).next().expect("a table never shrinks under a chain");
+        let bytes = (run.end - run.start).min(room_bytes.next_multiple_of(shape.slot_bytes()));
+        let mut piece = std::mem::take(&mut self.bases.piece);
+        piece.clear();
+        if pieces::pack(&mut piece, cut, table, run.start..run.start + bytes) {
+            self.bases.unsent_bytes += self.push(scan.shard, cut, Kind::Piece(&piece)) as usize;
+        }
+        self.bases.piece = piece;
+        let row = row + bytes / shape.slot_bytes();
+        (scan.table, scan.row) =
+            if row < shape.rows() { (shape.table, row) } else { (shape.table.next(), 0) };
+        scan.copied_bytes += bytes;
+        bytes
+    }
+
+    fn write_catalog(&mut self, &Source { map, metadata, .. }: &Source) {
+        self.catalog = (Catalog::of(map, metadata), map.epoch);
+        self.begin_base(CATALOG, metadata.cut);
+        self.push(CATALOG, metadata.cut, Kind::Piece(&self.catalog.0.change_from(&Catalog::default())));
+        self.end_base(CATALOG, metadata.cut, self.log_bytes);
+    }
+
+    fn begin_base(&mut self, shard: ShardId, cut: CutNumber) {
+        self.advance(shard, cut, cut);
+        self.tips.entry(shard).or_insert(Tip { through: cut, spanned: cut, based_at_bytes: None });
+        self.push(shard, cut, Kind::Begin);
+    }
+
+    fn end_base(&mut self, shard: ShardId, cut: CutNumber, began_at_bytes: u64) {
+        self.push(shard, cut, Kind::End);
+        self.tips.entry(shard).and_modify(|tip| tip.based_at_bytes = Some(began_at_bytes));
+    }
+}

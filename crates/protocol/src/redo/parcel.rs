@@ -1,0 +1,62 @@
+//! What passes between a node and the writer of its disk, and the sizes that both go by.
+
+use crate::model::reach::{Origin, Reach};
+use std::time::Duration;
+
+/// The defaults suit real disks. Tests make them small, so that tiny tables meet every rule.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// How much may wait for the disk. More than that ends every chain.
+    pub queue_bytes: usize,
+    /// Bases go on only while less than this is waiting, and add no more than this to one sync.
+    pub window_bytes: usize,
+    /// About how much one frame holds.
+    pub frame_bytes: usize,
+    /// About how much one file holds.
+    pub file_bytes: u64,
+    /// How much of a shard the node copies into a base before it looks up.
+    pub piece_bytes: u64,
+    /// However small the tables are, a base is renewed only after so much log.
+    pub renewal_bytes_min: u64,
+    /// How often the files are read again.
+    pub reread_interval: Duration,
+}
+
+impl Default for Sizes {
+    fn default() -> Sizes {
+        Sizes {
+            queue_bytes: 256 << 20,
+            window_bytes: 16 << 20,
+            frame_bytes: 1 << 20,
+            file_bytes: 32 << 20,
+            piece_bytes: 256 << 10,
+            renewal_bytes_min: 64 << 20,
+            reread_interval: Duration::from_secs(24 * 3600),
+        }
+    }
+}
+
+/// Frames that are to be appended, and then synced.
+#[derive(Debug)]
+pub struct Parcel {
+    pub(super) origin: Origin,
+    pub(super) run: u64,
+    pub(super) frames: Vec<Vec<u8>>,
+}
+
+/// How a disk stands.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// That of the last parcel.
+    pub origin: Origin,
+    /// What its synced chains reach of that origin, in rising order.
+    pub reaches: Vec<Reach>,
+    /// What its files take.
+    pub bytes: u64,
+    /// What is wrong with those, if anything is.
+    pub damage: Option<String>,
+    /// How many parcels have been synced or given up.
+    pub(super) parcels: u64,
+    /// The last run that was given up, and why.
+    pub(super) failure: Option<(u64, String)>,
+}

@@ -1,0 +1,107 @@
+//! Reads all the files of a disk, in order to find its chains and its damage.
+
+use super::files::Files;
+use super::format;
+use super::ledger::Ledger;
+use super::reader::{Flaw, Reader};
+use crate::model::reach::{Origin, Reach};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+/// What the files of one disk hold.
+#[derive(Debug, Default)]
+pub struct Survey {
+    pub(super) ledger: Ledger,
+    /// How much of each file is sound.
+    pub(super) sound_bytes: BTreeMap<u64, u64>,
+    /// Why some files cannot be read to the end.
+    pub(super) flaws: BTreeMap<u64, Flaw>,
+    /// The lengths of those that are still to be read.
+    unread: BTreeMap<u64, u64>,
+    reader: Option<Reader>,
+    /// A run may end in the middle of a frame, since the power has failed. That is damage only if the run goes on.
+    torn: Option<(u64, Flaw)>,
+}
+
+/// Reads every frame on a disk.
+pub fn survey(files: &mut dyn Files) -> io::Result<Survey> {
+    let mut survey = Survey::of(lengths(files)?);
+    while survey.step(files, u64::MAX) {}
+    Ok(survey)
+}
+
+/// The length of each of the log's files, by its number.
+pub(super) fn lengths(files: &mut dyn Files) -> io::Result<BTreeMap<u64, u64>> {
+    let listed = files.list()?.into_iter();
+    Ok(listed.filter_map(|(name, length)| Some((format::file_number(&name)?, length))).collect())
+}
+
+pub(super) fn describe(number: u64, flaw: &Flaw) -> String {
+    format!("the file {} {flaw}", format::file_name(number))
+}
+
+impl Survey {
+    pub(super) fn of(lengths: BTreeMap<u64, u64>) -> Survey {
+        Survey { unread: lengths, ..Survey::default() }
+    }
+
+    /// Reads about so many more bytes, and returns whether any are left.
+    pub(super) fn step(&mut self, files: &mut dyn Files, bytes: u64) -> bool {
+        let Some((&number, &length)) = self.unread.first_key_value() else {
+            self.ledger.close();
+            return false;
+        };
+        match self.read(files, (number, length), bytes) {
+            Ok(true) => return true,
+            Ok(false) => {}
+            Err(flaw @ Flaw::Unsound(_)) => self.torn = self.torn.take().or(Some((number, flaw))),
+            Err(flaw) => _ = self.flaws.insert(number, flaw),
+        }
+        self.sound_bytes.insert(number, self.reader.take().map_or(0, |reader| reader.offset));
+        self.unread.remove(&number);
+        true
+    }
+
+    /// Returns whether the file has more.
+    fn read(
+        &mut self,
+        files: &mut dyn Files,
+        (number, length): (u64, u64),
+        bytes: u64,
+    ) -> Result<bool, Flaw> {
+        let reader = match &mut self.reader {
+            Some(reader) => reader,
+            none => {
+                let reader = none.insert(Reader::open(files, number, length)?);
+                let is_first =
+                    self.sound_bytes.values().all(|&bytes| bytes == 0) && reader.heading.serial > 0;
+                self.flaws
+                    .extend(self.torn.take().filter(|_| is_first || self.ledger.has_missed(reader.heading)));
+                self.ledger.begin_file(number, reader.heading);
+                reader
+            }
+        };
+        let end = reader.offset.saturating_add(bytes);
+        while reader.offset < end {
+            let Some(notes) = reader.next(files)? else { return Ok(false) };
+            notes.into_iter().for_each(|note| self.ledger.take(note));
+            self.ledger.end_frame();
+        }
+        Ok(true)
+    }
+
+    /// The origins of which it reaches anything.
+    pub fn origins(&self) -> BTreeSet<Origin> {
+        self.ledger.shards().flatten().map(|chain| chain.origin).collect()
+    }
+
+    /// What it reaches of one of them, in rising order.
+    pub fn reaches(&self, origin: Origin) -> Vec<Reach> {
+        self.ledger.reaches(origin)
+    }
+
+    /// A sentence for each file that is damaged. A frame that was cut short at the end of its run is no damage.
+    pub fn damage(&self) -> Vec<String> {
+        self.flaws.iter().map(|(&number, flaw)| describe(number, flaw)).collect()
+    }
+}
