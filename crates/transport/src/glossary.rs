@@ -87,7 +87,7 @@ impl Glossary {
 
 #[cfg(test)]
 mod tests {
-    use crate::connection::{Inbound, Outbound};
+    use crate::connection::{Inbound, Outbound, Packing};
     use crate::frame::{self, QueueName};
     use farline_verbs::outbox::Header;
     use proptest::prelude::*;
@@ -95,7 +95,7 @@ mod tests {
     /// Sends `frames` in one write, requires that they arrive as they were, and returns how many bytes that took.
     fn carry((outbound, inbound): &mut (Outbound, Inbound), frames: &[(Header, Vec<u64>)]) -> usize {
         frames.iter().for_each(|(header, body)| outbound.push(*header, body));
-        outbound.finish(true);
+        outbound.finish(Packing::Tight);
         let (bytes, mut unsent) = (outbound.unsent_bytes(), outbound.unsent());
         while !unsent.is_empty() {
             inbound.fill(&mut unsent).unwrap();

@@ -144,7 +144,7 @@ impl Inbound {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::connection::Outbound;
+    use crate::connection::{Outbound, Packing};
     use proptest::prelude::*;
 
     /// Moves `outbound` to `inbound` in pieces of the given sizes, and returns the bodies that arrive.
@@ -179,12 +179,12 @@ mod tests {
             fn frames_survive_any_cutting(
                 lengths in prop::collection::vec(prop_oneof![0..4u64, 0..6000u64], 0..8),
                 piece_bytes in prop::collection::vec(prop_oneof![1..30usize, 1..50_000usize], 1..6),
-                packed: bool,
+                packing in prop::sample::select(&[Packing::None, Packing::Tight, Packing::Rounded]),
             ) {
                 let bodies: Vec<Vec<u64>> = lengths.iter().map(|&length| (0..length).map(|word| !word >> (word % 64)).collect()).collect();
                 let mut outbound = Outbound::default();
                 bodies.iter().for_each(|body| outbound.push(frame::header(frame::RESPONSE, 0, 0), body));
-                outbound.finish(packed);
+                outbound.finish(packing);
                 prop_assert_eq!(carry(outbound, &piece_bytes), Ok(bodies));
             }
 
@@ -195,7 +195,7 @@ mod tests {
             ) {
                 let mut outbound = Outbound::default();
                 lengths.iter().for_each(|&length| outbound.push(frame::header(frame::RESPONSE, 0, 0), &vec![7; length]));
-                outbound.finish(false);
+                outbound.finish(Packing::None);
                 let mut bytes = outbound.unsent().to_vec();
                 let half_word = place.index(bytes.len() / 4);
                 bytes[4 * half_word..].iter_mut().zip(burst.to_le_bytes()).for_each(|(byte, flips)| *byte ^= flips);
@@ -215,7 +215,7 @@ mod tests {
                 let header = Header { body_words: (words.len() - HEADING_WORDS) as u32, ..frame::header(0, 0, 0) };
     let packed = Templates::default().pack(&words, &[header], &mut room);
                 outbound.push(frame::header(frame::PACKED, 0, words.len() as u64), &room[..packed]);
-                outbound.finish(false);
+                outbound.finish(Packing::None);
                 match carry(outbound, &[5]) {
                     Ok(bodies) => prop_assert!(bodies.concat().len() + HEADING_WORDS * bodies.len() <= words.len()),
                     Err(fault) => prop_assert!(matches!(fault, Fault::Invalid(_))),

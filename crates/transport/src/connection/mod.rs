@@ -7,7 +7,7 @@ mod inbound;
 mod outbound;
 
 pub use inbound::Inbound;
-pub use outbound::Outbound;
+pub use outbound::{Outbound, Packing};
 
 use crate::checksum::Place;
 use crate::frame;
@@ -73,9 +73,14 @@ impl Connection {
 
     /// Offers the socket everything unsent in one write, and returns how many bytes it took.
     pub fn send(&mut self) -> io::Result<usize> {
+        // Whoever sends packed frames is answered in kind.
+        let packs = self.outbound.packs || self.inbound.has_unpacked();
+        self.outbound.finish(match self.tls {
+            _ if !packs => Packing::None,
+            None => Packing::Tight,
+            Some(_) => Packing::Rounded,
+        });
         if let Some(tls) = &mut self.tls {
-            // Nothing is packed under TLS, since the lengths would give away how large the numbers are.
-            self.outbound.finish(false);
             let bytes = tls.send(&self.socket, &mut self.outbound)?;
             self.blocked = tls.has_unsent();
             self.wire_bytes += bytes as u64;
@@ -84,8 +89,6 @@ impl Connection {
         if self.outbound.unsent_bytes() == 0 {
             return Ok(0);
         }
-        // Whoever sends packed frames is answered in kind.
-        self.outbound.finish(self.outbound.packs || self.inbound.has_unpacked());
         let bytes = unless_blocked(|| (&self.socket).write(self.outbound.unsent()))?.unwrap_or(0);
         self.outbound.advance(bytes);
         self.blocked = self.outbound.unsent_bytes() > 0;

@@ -11,8 +11,39 @@ use zerocopy::IntoBytes;
 
 /// Packing less than this saves less than its own frame costs.
 const PACKED_WORDS_MIN: usize = 8;
+/// A shorter write has so few values that even its rounded length could give one away.
+const ROUNDED_WORDS_MIN: usize = 128;
+/// A rounded length is a multiple of this, and has no more than so many significant bits.
+const ROUNDING_STEP_WORDS_MIN: usize = 16;
+const ROUNDING_BITS: u32 = 5;
 /// So many still fit in a frame if packing makes them longer.
 const PACKED_WORDS_MAX: usize = BODY_WORDS_MAX / 2;
+
+/// How the frames of one write are packed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Packing {
+    None,
+    Tight,
+    /// For a link whose contents are secret, since a tight length tells how large the numbers are. Only a long write is
+    /// packed, and its length is rounded up. docs/security.md says what that still shows.
+    Rounded,
+}
+
+impl Packing {
+    fn applies_to(self, words: usize) -> bool {
+        match self {
+            Packing::None => false,
+            Packing::Tight => (PACKED_WORDS_MIN..=PACKED_WORDS_MAX).contains(&words),
+            Packing::Rounded => (ROUNDED_WORDS_MIN..=PACKED_WORDS_MAX).contains(&words),
+        }
+    }
+
+    /// How many words are sent for so many packed ones. Random padding would average out over writes that repeat.
+    fn length(self, words: usize) -> usize {
+        let step = (words.next_power_of_two() >> ROUNDING_BITS).max(ROUNDING_STEP_WORDS_MIN);
+        if self == Packing::Rounded { words.next_multiple_of(step) } else { words }
+    }
+}
 
 /// Frames that the socket has not yet taken.
 #[derive(Debug, Default)]
@@ -96,17 +127,17 @@ impl Outbound {
         8 * self.end_words - self.sent_bytes
     }
 
-    /// Gives the frames that were queued since the last send their checksums. If it `may_pack`, it first replaces
-    /// them by one packed frame.
-    pub(crate) fn finish(&mut self, may_pack: bool) {
-        if may_pack && (PACKED_WORDS_MIN..=PACKED_WORDS_MAX).contains(&(self.end_words - self.fresh_words)) {
-            self.pack();
+    /// Gives the frames that were queued since the last send their checksums. It first replaces them by one packed
+    /// frame, if `packing` says so.
+    pub(crate) fn finish(&mut self, packing: Packing) {
+        if packing.applies_to(self.end_words - self.fresh_words) {
+            self.pack(packing);
         }
         checksum::stamp(&mut self.words[self.fresh_words..self.end_words], &mut self.place);
         self.fresh_words = self.end_words;
     }
 
-    fn pack(&mut self) {
+    fn pack(&mut self, packing: Packing) {
         let frames = &mut self.words[self.fresh_words..self.end_words];
         let (glossary, templates) = &mut **self.learnt.get_or_insert_default();
         self.headers.clear();
@@ -116,7 +147,12 @@ impl Outbound {
         let words = templates.pack(frames, &self.headers, &mut packed);
         let header = frame::header(frame::PACKED, 0, frames.len() as u64);
         self.end_words = self.fresh_words;
-        self.push(header, &packed[..words]);
+        let Ok(()) = self.push_with(header, packing.length(words), |room| {
+            let (body, padding) = room.split_at_mut(words);
+            body.copy_from_slice(&packed[..words]);
+            padding.fill(0);
+            Ok::<_, Infallible>(())
+        });
         self.packed = packed;
     }
 
@@ -141,5 +177,55 @@ impl Outbound {
             self.fresh_words = self.fresh_words.saturating_sub(sent_words);
             self.sent_bytes %= 8;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    /// The lengths of a link's first write, which has these `words`, as one of them takes every size in turn.
+    fn lengths(packing: Packing, words: &[u64], varying: usize) -> BTreeSet<usize> {
+        let length = |bits| {
+            let (mut outbound, mut words) = (Outbound::default(), words.to_vec());
+            words[varying] = u64::MAX.unbounded_shr(bits);
+            outbound.push(frame::header(frame::RESPONSE, 0, 0), &words);
+            outbound.finish(packing);
+            outbound.unsent_bytes()
+        };
+        (0..=64).map(length).collect()
+    }
+
+    #[test]
+    fn the_rounded_length_of_a_short_write_does_not_depend_on_its_values() {
+        for words in 1..ROUNDED_WORDS_MIN - HEADING_WORDS {
+            let unpacked = BTreeSet::from([8 * (HEADING_WORDS + words)]);
+            assert_eq!(lengths(Packing::Rounded, &vec![3; words], 0), unpacked);
+        }
+        assert!(lengths(Packing::Tight, &[3; 12], 0).len() > 1);
+    }
+
+    #[test]
+    fn one_value_seldom_moves_the_rounded_length_of_a_long_write() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let [tight, rounded] = [Packing::Tight, Packing::Rounded].map(|packing| {
+            let moves_length = |&count: &usize| {
+                let words = Vec::from_iter((0..count).map(|_| random.u64(1 << 16..1 << 24)));
+                lengths(packing, &words, count - 1).len() > 1
+            };
+            (200..400).filter(moves_length).count()
+        });
+        assert!(tight > 150 && rounded < 30, "{tight} and {rounded} of 200");
+    }
+
+    #[test]
+    fn rounding_leaves_few_lengths_and_adds_little_to_a_long_write() {
+        let all = BTreeSet::from_iter((1..=1 << 16).map(|words| {
+            let length = Packing::Rounded.length(words);
+            assert!(length >= words && length - words < (words / 16).max(16) + 1, "{words} became {length}");
+            length
+        }));
+        assert!(all.iter().all(|length| length % 16 == 0) && all.len() <= 16 * 9, "{}", all.len());
     }
 }

@@ -58,6 +58,20 @@ fn more_than_the_sockets_hold_passes_both_ways_directly_and_through_a_relay() {
 }
 
 #[test]
+fn an_uplink_packs_long_writes_and_their_responses() {
+    let [target, relay] = [(); 2].map(|()| node(listener(), None, true));
+    let mut client = client(target.address(), true);
+    client.endpoint.set_relay(Some(relay.address()));
+    let words = Vec::from_iter(0..50_000);
+    let found = client.ask(|request| request.write(REGION, 0, &words).read(REGION, words.len(), [0]));
+    assert_eq!(found.as_ref(), Ok(&words));
+    // The bytes of the response are counted after it has left.
+    client.flush().unwrap();
+    let (wire_bytes, one_way_bytes) = (target.agent.counters().wire_bytes, 8 * words.len() as u64);
+    assert!(wire_bytes < one_way_bytes, "{wire_bytes}");
+}
+
+#[test]
 fn the_network_reads_a_plain_link_and_not_one_under_tls() {
     for uses_tls in [false, true] {
         let (_node, mut client, proxy, bytes) = overheard(uses_tls);
