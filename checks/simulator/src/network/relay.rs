@@ -8,6 +8,7 @@ use crate::stage::{Event, Health, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_protocol::model::ids::Epoch;
 use farline_transport::ALIVE_INTERVAL;
+use farline_transport::arrears::{WriteNumber, choose_held};
 use farline_transport::cadence::Cadence;
 use farline_transport::grid::Grid;
 use farline_transport::pacing::{AMPLE_BYTES, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND};
@@ -55,6 +56,14 @@ impl Relay {
 
     pub fn uplinks(&self) -> impl Iterator<Item = LinkId> {
         self.uplinks.values().map(|uplink| uplink.link)
+    }
+
+    fn note_answer(&mut self, agent: SocketAddr, link: LinkId, write: WriteNumber) {
+        let mut to_agent = self.uplinks.range_mut((agent, false, false)..=(agent, false, true));
+        if let Some((_, Uplink { cadence, .. })) = to_agent.find(|(_, uplink)| uplink.link == link) {
+            cadence.arrears.answer(write);
+            self.uplinks_due = if cadence.arrears.is_held() { Time::ZERO } else { self.uplinks_due };
+        }
     }
 
     pub fn close(&mut self, link: LinkId) {
@@ -117,8 +126,10 @@ impl Network {
         let frame = Outward::Request(request);
         uplink.unsent_words += frame.words();
         uplink.unsent.push(frame);
+        let write = (!is_to_gateway).then(|| uplink.cadence.arrears.add_request());
         self.watch(stage, link);
         let queue = &mut self.queues[id];
+        queue.writes.extend(write);
         let hop = if has_come_far { &mut queue.onward } else { &mut queue.uplink };
         if hop.replace(link).is_none() {
             let is_shared = self.links[link].queues.iter().any(|&other| !self.queues[other].is_broken);
@@ -142,6 +153,10 @@ impl Network {
         let queue = &mut self.queues[id];
         if !(queue.is_revoked || (queue.is_abandoned && queue.uplink == Some(uplink))) {
             let client = queue.change_awaited(&mut self.links, uplink, |count| count - 1);
+            let (address, is_to_gateway) = (queue.address, self.links[uplink].is_to_gateway);
+            if !is_to_gateway && let Some(write) = queue.writes.pop_front() {
+                self.relay(node).note_answer(address, uplink, write);
+            }
             self.relay(node).uplink_pacer.count_responses(1, stage.instant());
             self.tell_client(stage, node, client, Homeward::Response(id, outcome));
         }
@@ -187,6 +202,8 @@ impl Network {
         let (now, sweep) = (stage.now, stage.now + relay.uplink_pacer.delay(stage.instant()));
         let (mut next, mut writes, mut waiting) = (Time::MAX, Vec::new(), 0);
         let instant = stage.instant();
+        let arrears = relay.uplinks.values_mut().map(|uplink| &mut uplink.cadence.arrears);
+        choose_held(arrears, relay.uplink_pacer.round_trip(), instant);
         for (&(address, is_to_gateway, _), uplink) in
             relay.uplinks.iter_mut().filter(|(_, uplink)| !uplink.unsent.is_empty())
         {
@@ -206,14 +223,19 @@ impl Network {
                 writes.push((uplink.link, std::mem::take(&mut uplink.unsent)));
             } else {
                 waiting += 1;
+                stage.diary.add(
+                    "relay: requests are held for a slow agent",
+                    uplink.cadence.arrears.is_held().into(),
+                );
                 next = next.min(due);
             }
         }
         relay.uplinks_due = next;
         stage.diary.add("relay: requests wait for a sweep", waiting);
         if sweep == now && !writes.is_empty() {
-            let outstanding =
-                self.relays[&node].uplinks.values().map(|uplink| self.links[uplink.link].forwarded).sum();
+            let prompt =
+                self.relays[&node].uplinks.values().filter(|uplink| !uplink.cadence.arrears.is_held());
+            let outstanding = prompt.map(|uplink| self.links[uplink.link].forwarded).sum();
             let relay = self.relay(node);
             relay.uplink_pacer.record(relay.grid.write_weight() * writes.len() as u32, stage.instant());
             relay.uplink_pacer.time(outstanding, stage.instant());

@@ -10,6 +10,7 @@
 //!
 //! Its thread also runs the [bridges](bridge) that other machines have asked for.
 
+pub mod arrears;
 pub mod bridge;
 pub mod cadence;
 mod clients;

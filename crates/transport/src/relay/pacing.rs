@@ -56,10 +56,11 @@ impl Pacer {
         self.spent_until = self.spent_until.max(earliest) + most.min(self.cost * writes);
     }
 
-    /// Times a sweep that has left `outstanding` requests under way, unless one is being timed.
+    /// Times a sweep that has left `outstanding` requests under way, unless one is being timed. Those on uplinks
+    /// that are [held](super::arrears) are to be left out, or one stalled agent would space the sweeps to all the others.
     pub fn time(&mut self, outstanding: usize, now: Instant) {
         self.timing.take_if(|(left, _)| now > *left + TIMING_MAX);
-        self.timing.get_or_insert((now, outstanding.div_ceil(2)));
+        self.timing = self.timing.or((outstanding > 0).then_some((now, outstanding.div_ceil(2))));
     }
 
     /// Notes answers that have come, which may end the timing of a sweep.

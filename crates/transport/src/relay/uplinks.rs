@@ -1,5 +1,6 @@
 //! The relay's side towards the agents: its uplinks, and the sweeps in which they are written.
 
+use super::arrears::choose_held;
 use super::grid::Grid;
 use super::pacing::{AMPLE_BYTES, Pacer, UPLINK_WRITES_PER_SECOND};
 use super::uplink::{Askers, Uplink};
@@ -110,7 +111,7 @@ impl Uplinks {
     pub fn review_ways(&mut self, looked: Instant, clients: &mut impl Askers) {
         if self.grid.is_review_due(looked) {
             let outstanding = self.open.values().flat_map(|uplink| uplink.outstanding.values());
-            for agent in self.grid.review(looked, &outstanding.map(|asked| asked.agent).collect()) {
+            for agent in self.grid.review(looked, &outstanding.map(|(asked, _)| asked.agent).collect()) {
                 self.break_queues(agent, &broken(agent, "it is to be reached another way"), clients);
             }
         }
@@ -128,7 +129,7 @@ impl Uplinks {
 
     fn replace(&mut self, end: End, clients: &mut impl Askers) {
         if let Some(Uplink { link, outstanding, .. }) = self.open.remove(&end) {
-            outstanding.into_values().for_each(|asked| clients.answer(asked.asker, None));
+            outstanding.into_values().for_each(|(asked, _)| clients.answer(asked.asker, None));
             self.open.extend(self.finder.successor(link).map(|link| (end, Uplink::new(link))));
         }
     }
@@ -146,6 +147,7 @@ impl Uplinks {
         if self.open.values().any(|uplink| uplink.link.is_held()) {
             timeout = DIRECT_GAP;
         }
+        choose_held(self.open.values_mut().map(|it| &mut it.cadence.arrears), self.pacer.round_trip(), now);
         for uplink in self.open.values_mut().filter(|uplink| uplink.link.can_send()) {
             let delay = uplink
                 .cadence
@@ -164,7 +166,8 @@ impl Uplinks {
         counters.uplink_writes += u64::from(writes);
         if is_sweep && writes > 0 {
             self.pacer.record(self.grid.write_weight() * writes, now);
-            self.pacer.time(self.outstanding(), now);
+            let prompt = self.open.values().filter(|uplink| !uplink.cadence.arrears.is_held());
+            self.pacer.time(prompt.map(|uplink| uplink.outstanding.len()).sum(), now);
         }
         timeout
     }
@@ -231,14 +234,50 @@ mod tests {
         }
     }
 
+    fn start_agent(secret: &Secret) -> Agent {
+        let options =
+            AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder: Disorder::Mild };
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap()
+    }
+
+    #[test]
+    fn an_agent_whose_answers_stay_away_is_held_until_they_come_and_is_not_timed() {
+        let secret = Secret::generate();
+        let agents = [(); 8].map(|()| start_agent(&secret));
+        let mut relay = Uplinks::new(PathFinder::new(secret, Default::default()));
+        for address in agents.iter().map(Agent::address) {
+            leaves(&mut relay, address, 1);
+            await_responses(relay.to(address, false, false).unwrap());
+        }
+        // A round trip of no time at all, so that no delay of the test's own can change the outcome.
+        let forget_timing = |relay: &mut Uplinks| {
+            let now = Instant::now();
+            relay.pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, now);
+            relay.pacer.time(1, now);
+            relay.pacer.count_responses(1, now);
+        };
+        let is_held =
+            |relay: &mut Uplinks, address| relay.to(address, false, false).unwrap().cadence.arrears.is_held();
+        let [slow, other] = [0, 1].map(|it| agents[it].address());
+        forget_timing(&mut relay);
+        assert!((0..3).all(|tag| leaves(&mut relay, slow, tag)) && !is_held(&mut relay, slow));
+
+        forget_timing(&mut relay);
+        assert!(leaves(&mut relay, other, 1) && is_held(&mut relay, slow));
+        relay.pacer.count_responses(1, Instant::now() + WATCH_INTERVAL);
+        assert!(relay.pacer.round_trip() > Some(Duration::ZERO), "the other's one answer ends the timing");
+
+        await_responses(relay.to(slow, false, false).unwrap());
+        forget_timing(&mut relay);
+        assert!(leaves(&mut relay, slow, 4) && !is_held(&mut relay, slow));
+    }
+
     #[test]
     fn only_a_pressing_request_leaves_between_sweeps_and_only_after_a_gap() {
         const HOUR: Duration = Duration::from_secs(3600);
         let secret = Secret::generate();
-        let options =
-            AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder: Disorder::Mild };
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
+        let agent = start_agent(&secret);
         let (mut relay, address) =
             (Uplinks::new(PathFinder::new(secret, Default::default())), agent.address());
         assert!(leaves(&mut relay, address, 1));

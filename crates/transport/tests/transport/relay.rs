@@ -93,6 +93,46 @@ fn a_silent_peer_fails_only_its_own_requests() {
     eventually("all went through the relay", || relay.agent.counters().relayed_requests == 3);
 }
 
+/// A test that is held up for seconds sees the frozen peer's link break, so it may take another try.
+#[test]
+fn a_frozen_peer_with_full_sockets_holds_up_no_other_and_then_gets_all_in_order() {
+    const ROUNDS: u64 = 40;
+    let nodes = [(); 8].map(|()| Node::start(Disorder::Mild));
+    let noise = Vec::from_iter(std::iter::repeat_with(|| fastrand::u64(..)).take(50_000));
+    for relay in [None, Some(nodes[0].address())] {
+        eventually("the others are answered while it is frozen", || {
+            let frozen_node = Node::start(Disorder::Mild);
+            let proxy = Proxy::start(frozen_node.address());
+            let mut client = Client::new(proxy.address);
+            client.endpoint.set_relay(relay);
+            client.flush().unwrap();
+            let frozen = proxy.freeze();
+            for number in 1..=ROUNDS {
+                client.target = proxy.address;
+                client.post(number).read(REGION, 1, [0]).fence().write(REGION, 8, &noise).write(
+                    REGION,
+                    0,
+                    &[number],
+                );
+                for node in &nodes {
+                    client.target = node.address();
+                    client.post(0).flush(REGION);
+                }
+                client.poll_until("answers arrive", |client| client.responses.len() >= nodes.len());
+                if client.responses.drain(..).any(|(tag, outcome)| tag != Tag(0) || outcome.is_err()) {
+                    return false;
+                }
+            }
+            drop(frozen);
+            let outcomes = client.collect(ROUNDS as usize);
+            let mut answered =
+                outcomes.iter().filter_map(|(tag, outcome)| Some((tag.0, outcome.as_ref().ok()?)));
+            assert!(answered.all(|(number, found)| *found == [number - 1]));
+            outcomes.iter().all(|(_, outcome)| outcome.is_ok())
+        });
+    }
+}
+
 #[test]
 fn a_broken_uplink_fails_all_who_share_it_and_is_opened_again() {
     let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
