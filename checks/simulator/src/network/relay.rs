@@ -203,7 +203,8 @@ impl Network {
         let (mut next, mut writes, mut waiting) = (Time::MAX, Vec::new(), 0);
         let instant = stage.instant();
         let arrears = relay.uplinks.values_mut().map(|uplink| &mut uplink.cadence.arrears);
-        choose_held(arrears, relay.uplink_pacer.round_trip(), instant);
+        let lagging_max = self.ways.get(&node).map_or(0, |ways| ways.lagging_max);
+        choose_held(arrears, lagging_max, relay.uplink_pacer.round_trip(), instant);
         for (&(address, is_to_gateway, _), uplink) in
             relay.uplinks.iter_mut().filter(|(_, uplink)| !uplink.unsent.is_empty())
         {

@@ -34,6 +34,8 @@ use rpc::Rpcs;
 use server::{Server, ServerHandle};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
@@ -71,6 +73,7 @@ struct Shared {
     relay_mailbox: Mailbox<Connection>,
     /// Those that the relay has yet to take over.
     neighbours: Mutex<Option<(Neighbours, Vec<SocketAddr>)>>,
+    lagging_max: AtomicUsize,
     offers: Offers,
     sought: Sought,
     reverse_connections: Waiting,
@@ -100,6 +103,7 @@ impl Agent {
             callers: Mutex::default(),
             relay_mailbox: Mailbox::new()?,
             neighbours: Mutex::default(),
+            lagging_max: AtomicUsize::new(0),
             offers: Offers::default(),
             sought: Sought::default(),
             reverse_connections: Waiting::default(),
@@ -126,7 +130,7 @@ impl Agent {
             &shared.relay_mailbox.waker,
         )?;
         agent.spawn("agent-relay".into(), move || {
-            relay.run(&shared.relay_mailbox, &shared.neighbours, &shared.counters);
+            relay.run(&shared.relay_mailbox, &shared.neighbours, &shared.lagging_max, &shared.counters);
         })?;
         Ok(agent)
     }
@@ -147,7 +151,12 @@ impl Agent {
         self.shared.relay_mailbox.waker.wake();
     }
 
-    /// Those of them to which it has been asked for a bridge, since this was last asked.
+    /// Lets its relay [hold](crate::arrears) the writes to so many slow agents, since the cluster can go round them.
+    pub fn set_lagging_max(&self, count: usize) {
+        self.shared.lagging_max.store(count, Relaxed);
+    }
+
+    /// The neighbours to which it has been asked for a bridge, since this was last asked.
     pub fn take_sought(&self) -> impl Iterator<Item = SocketAddr> + use<> {
         std::mem::take(&mut *lock(&self.shared.sought)).into_iter()
     }

@@ -10,8 +10,6 @@ use std::time::{Duration, Instant};
 const WRITES_OWED_MAX: usize = 3;
 /// unless the first left less than so many of the relay's usual round trips ago. A burst owes as many on any network.
 const ROUND_TRIPS_OWED_MIN: u32 = 2;
-/// With fewer uplinks, every update waits for every member, and a hold would only make the slow one slower.
-const UPLINKS_MIN: usize = 8;
 
 /// One of an uplink's writes that have requests, counted from its first.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,20 +54,22 @@ impl Arrears {
     }
 }
 
-/// Decides which of a relay's `uplinks` are held. If over a third are behind, it is the relay's own network that has slowed.
+/// Decides which of a relay's `uplinks` are held. If more are behind than the `lagging_max` that the cluster can go round,
+/// some of them are waited for, and a hold would only lengthen that wait (journal/held-writes.md).
 pub fn choose_held<'a>(
-    uplinks: impl ExactSizeIterator<Item = &'a mut Arrears>,
+    uplinks: impl Iterator<Item = &'a mut Arrears>,
+    lagging_max: usize,
     round_trip: Option<Duration>,
     now: Instant,
 ) {
-    let (count, mut behind) = (uplinks.len(), Vec::new());
+    let mut behind = Vec::new();
     for arrears in uplinks {
         arrears.is_held = false;
-        if count >= UPLINKS_MIN && round_trip.is_some_and(|it| arrears.is_behind(it, now)) {
+        if round_trip.is_some_and(|it| arrears.is_behind(it, now)) {
             behind.push(arrears);
         }
     }
-    if behind.len() <= count / 3 {
+    if behind.len() <= lagging_max {
         behind.into_iter().for_each(|arrears| arrears.is_held = true);
     }
 }
@@ -89,11 +89,11 @@ mod tests {
         arrears
     }
 
-    /// How many of `count` uplinks are held, if some have each owed so many `writes` for so long.
-    fn held(count: usize, (slow, writes): (usize, usize), waited: Duration) -> usize {
+    /// How many of 64 uplinks are held, if some have each owed so many `writes` for so long.
+    fn held(lagging_max: usize, (slow, writes): (usize, usize), waited: Duration) -> usize {
         let start = Instant::now();
-        let mut all = Vec::from_iter((0..count).map(|it| owing(if it < slow { writes } else { 0 }, start)));
-        choose_held(all.iter_mut(), Some(TRIP), start + waited);
+        let mut all = Vec::from_iter((0..64).map(|it| owing(if it < slow { writes } else { 0 }, start)));
+        choose_held(all.iter_mut(), lagging_max, Some(TRIP), start + waited);
         all.iter().filter(|it| it.is_held()).count()
     }
 
@@ -105,10 +105,10 @@ mod tests {
     }
 
     #[test]
-    fn none_is_held_among_few_or_if_many_are_behind() {
-        assert_eq!(held(7, (1, 3), 100 * TRIP), 0);
-        assert_eq!(held(64, (21, 3), 100 * TRIP), 21);
-        assert_eq!(held(64, (22, 3), 100 * TRIP), 0);
+    fn none_is_held_if_more_are_behind_than_may_lag() {
+        assert_eq!(held(0, (1, 3), 100 * TRIP), 0);
+        assert_eq!(held(21, (21, 3), 100 * TRIP), 21);
+        assert_eq!(held(21, (22, 3), 100 * TRIP), 0);
     }
 
     #[test]

@@ -123,17 +123,17 @@ mod tests {
     fn an_uplink_that_is_held_is_written_only_now_and_then_or_for_a_pressing_request() {
         const TRIP: Option<Duration> = Some(Duration::from_millis(1));
         let (start, mut written) = (Instant::now(), Vec::new());
-        let mut uplinks = [(); 8].map(|()| Cadence::new(start));
+        let mut slow = Cadence::new(start);
         for millisecond in 0..300 {
-            let (now, slow) = (start + Duration::from_millis(millisecond), &mut uplinks[0]);
+            let now = start + Duration::from_millis(millisecond);
             let write = slow.arrears.add_request();
             slow.is_pressing |= millisecond == 150;
             if millisecond == 250 {
                 slow.arrears.answer(write);
             }
-            choose_held(uplinks.iter_mut().map(|it| &mut it.arrears), TRIP, now);
-            if uplinks[0].due(now, TRIP, false) <= now {
-                uplinks[0].write(now, true);
+            choose_held(std::iter::once(&mut slow.arrears), 1, TRIP, now);
+            if slow.due(now, TRIP, false) <= now {
+                slow.write(now, true);
                 written.push(millisecond);
             }
         }

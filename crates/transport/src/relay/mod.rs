@@ -35,6 +35,8 @@ use farline_verbs::Fault;
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use uplinks::Uplinks;
@@ -73,11 +75,12 @@ impl Relay {
         })
     }
 
-    /// Serves the clients that come through `mailbox` until it is closed, and takes each change of `neighbours`.
+    /// Serves the clients that come through `mailbox` until it is closed, and takes each change of `neighbours` and of `lagging_max`.
     pub fn run(
         mut self,
         mailbox: &Mailbox<Connection>,
         neighbours: &Mutex<Option<(Neighbours, Vec<SocketAddr>)>>,
+        lagging_max: &AtomicUsize,
         totals: &Mutex<AgentCounters>,
     ) {
         let mut timeout = Duration::MAX;
@@ -92,6 +95,7 @@ impl Relay {
                 // They have a turn at once, since their first frames may have been read with the end of TLS's handshake.
                 connections.into_iter().for_each(|it| self.clients.adopt(it, &mut self.poller));
             }
+            self.uplinks.lagging_max = lagging_max.load(Relaxed);
             self.receive(looked);
             timeout = self.send();
             *lock(totals) += std::mem::take(&mut self.counters);

@@ -26,6 +26,8 @@ type End = (SocketAddr, Purpose, bool);
 pub struct Uplinks {
     pub finder: PathFinder,
     pub grid: Grid,
+    /// How many slow agents the cluster can go round.
+    pub lagging_max: usize,
     open: HashMap<End, Uplink>,
     /// Uplinks that have failed, and agents that are lost to their queues, whose clients are yet to be told.
     failed: Vec<(End, Fault)>,
@@ -39,7 +41,7 @@ impl Uplinks {
     pub fn new(finder: PathFinder) -> Uplinks {
         let pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now());
         let (grid, open, failed, lost) = Default::default();
-        Uplinks { finder, grid, open, failed, lost, pacer, name: fastrand::u64(..) }
+        Uplinks { finder, grid, lagging_max: 0, open, failed, lost, pacer, name: fastrand::u64(..) }
     }
 
     pub fn set_neighbours(&mut self, neighbours: Neighbours, busy: &[SocketAddr]) {
@@ -147,7 +149,8 @@ impl Uplinks {
         if self.open.values().any(|uplink| uplink.link.is_held()) {
             timeout = DIRECT_GAP;
         }
-        choose_held(self.open.values_mut().map(|it| &mut it.cadence.arrears), self.pacer.round_trip(), now);
+        let arrears = self.open.values_mut().map(|uplink| &mut uplink.cadence.arrears);
+        choose_held(arrears, self.lagging_max, self.pacer.round_trip(), now);
         for uplink in self.open.values_mut().filter(|uplink| uplink.link.can_send()) {
             let delay = uplink
                 .cadence
@@ -244,8 +247,9 @@ mod tests {
     #[test]
     fn an_agent_whose_answers_stay_away_is_held_until_they_come_and_is_not_timed() {
         let secret = Secret::generate();
-        let agents = [(); 8].map(|()| start_agent(&secret));
+        let agents = [(); 2].map(|()| start_agent(&secret));
         let mut relay = Uplinks::new(PathFinder::new(secret, Default::default()));
+        relay.lagging_max = 1;
         for address in agents.iter().map(Agent::address) {
             leaves(&mut relay, address, 1);
             await_responses(relay.to(address, false, false).unwrap());
