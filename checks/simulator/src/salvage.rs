@@ -84,7 +84,8 @@ impl World {
             let dead = map.indexes().filter(|&member| self.is_dead(&map, member));
             let given_up = Some(dead.map(|member| map.members[member.index()].id).collect());
             let coordinator = &map.members[coordinator.index()];
-            let order = Request::Salvage { node: coordinator.id, epoch: map.epoch, given_up };
+            let order =
+                Request::Salvage { node: coordinator.id, epoch: map.epoch, given_up, spared: Vec::new() };
             self.insist(coordinator.address, &order, next_look)?;
             self.stage.diary.count("operator: orders a salvage");
         }

@@ -18,6 +18,7 @@ pub mod local;
 
 mod admittance;
 mod catalogue;
+mod changes;
 mod checkpoint;
 mod checksum;
 mod damaged;

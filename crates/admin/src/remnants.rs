@@ -2,11 +2,13 @@
 //!
 //! Which records the salvage can vouch for is known only afterwards. So all are written first, and those are taken out then.
 
+use crate::changes::{self, Changes};
 use crate::checksum;
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result, Schema, Type};
 use farline_protocol::map::Position;
 use farline_protocol::model::ids::{ShardId, TableId};
+use farline_protocol::model::schema::RECORD_BYTES_MAX;
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::wire::message::{ClientMetadata, Request, Response};
 use farline_protocol::wire::remnants::Remnant;
@@ -30,6 +32,15 @@ pub struct PerhapsOld {
     pub file: PathBuf,
     /// How many rows it has.
     pub records: u64,
+    /// A CSV file with some later changes to the records that were given up, if the survivors had any without their records.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changes: Option<PathBuf>,
+}
+
+impl PerhapsOld {
+    fn files(&self) -> impl Iterator<Item = &Path> + Clone {
+        [&self.file].into_iter().chain(&self.changes).map(PathBuf::as_path)
+    }
 }
 
 /// The files of one salvage, in a folder of their own.
@@ -57,7 +68,7 @@ fn file_name(table: TableId, name: &str) -> String {
 }
 
 /// A NaN other than the usual one is followed by its bits.
-fn write_exactly(kind: Type, value: &[u8], text: &mut String) {
+pub(crate) fn write_exactly(kind: Type, value: &[u8], text: &mut String) {
     kind.write_text(value, text);
     if text == "NaN" && value != f32::NAN.to_le_bytes() && value != f64::NAN.to_le_bytes() {
         text.push(':');
@@ -90,18 +101,19 @@ impl Files {
 
     fn fill(&mut self, client: &mut Client, survivors: &[SocketAddr], shards: &[ShardId]) -> Result<()> {
         let (specs, mut text) = (known_tables(client, survivors)?, String::new());
+        let mut changes = Changes::gather(client, survivors, shards)?;
+        let spec_of =
+            |table, bytes| specs.get(&table).cloned().unwrap_or_else(|| unknown_table(table, bytes));
         for &shard in shards {
             // A shard's records come table by table, so one file is open at a time.
             let mut open: Option<(TableId, Schema, csv::Writer<File>)> = None;
-            for_each_latest(client, survivors, shard, |Remnant { at, id, record, .. }| {
+            for_each_latest(client, survivors, shard, |Remnant { at, id, stamp, record }| {
+                changes.drop_up_to(at, stamp);
                 if let Some((.., mut writer)) = open.take_if(|(table, ..)| *table != at.table) {
                     writer.flush()?;
                 }
                 if open.is_none() {
-                    let spec = specs
-                        .get(&at.table)
-                        .cloned()
-                        .unwrap_or_else(|| unknown_table(at.table, record.len()));
+                    let spec = spec_of(at.table, record.len());
                     open = Some((at.table, spec.schema.clone(), self.open(at.table, &spec)?));
                 }
                 let (_, schema, writer) = open.as_mut().expect("it has just been opened");
@@ -118,7 +130,15 @@ impl Files {
             })?;
             open.map_or(Ok(()), |(.., mut writer)| writer.flush())?;
         }
-        let files = self.tables.values().map(|it| it.file.as_path());
+        for (table, changes) in changes.by_table() {
+            let spec = spec_of(table, RECORD_BYTES_MAX);
+            self.open(table, &spec)?.flush()?;
+            let kept = self.tables.get_mut(&table).expect("it has just been opened");
+            let mut writer = create(kept.changes.insert(kept.file.with_extension("changes.csv")))?;
+            changes::write(&mut writer, &spec.schema, &changes).map_err(io::Error::from)?;
+            writer.flush()?;
+        }
+        let files = self.tables.values().flat_map(PerhapsOld::files);
         files.clone().try_for_each(checksum::write)?;
         let folders = self.folder.ancestors().take(2).filter(|_| !self.tables.is_empty());
         Ok(files.chain(folders).try_for_each(|path| File::open(path)?.sync_all())?)
@@ -137,7 +157,7 @@ impl Files {
             }
             Entry::Vacant(entry) => {
                 let mut writer = create(&file)?;
-                entry.insert(PerhapsOld { table: spec.name.clone(), file, records: 0 });
+                entry.insert(PerhapsOld { table: spec.name.clone(), file, records: 0, changes: None });
                 writer.write_record(spec.schema.with_id().fields().map(|(field, _)| &field.name))?;
                 Ok(writer)
             }
@@ -146,7 +166,7 @@ impl Files {
 
     /// For when nothing has been given up.
     pub fn remove(self) {
-        self.tables.values().for_each(|it| _ = remove(&it.file));
+        self.tables.values().flat_map(PerhapsOld::files).for_each(|file| _ = remove(file));
         let _ = fs::remove_dir(&self.folder);
     }
 
@@ -156,9 +176,15 @@ impl Files {
             if let Some((after, entry)) = after.and_then(|after| Some((after, after.table(table)?))) {
                 let is_lost =
                     |id| id >= entry.shape.record_count || after.losses().is_lost(entry.shape.place(id));
-                kept.records = keep_rows(&kept.file, is_lost).unwrap_or(kept.records);
+                kept.records =
+                    keep_rows(&kept.file, |row| Ok(is_lost(number(row, 0)?))).unwrap_or(kept.records);
+                // The cuts after the last one never happened.
+                let stays = |row: &_| Ok(is_lost(number(row, 0)?) && number(row, 1)? <= after.map.began.0);
+                kept.changes.take_if(|file| {
+                    keep_rows(file, stays).is_ok_and(|rows| rows == 0) && remove(file).is_ok()
+                });
             }
-            kept.records > 0 || remove(&kept.file).is_err()
+            kept.records > 0 || kept.changes.is_some() || remove(&kept.file).is_err()
         });
         // That works only if it is empty.
         let _ = fs::remove_dir(&self.folder);
@@ -166,15 +192,19 @@ impl Files {
     }
 }
 
-/// Replaces a file by those of its rows whose ids stay, and returns how many those are.
-fn keep_rows(file: &Path, stays: impl Fn(u64) -> bool) -> io::Result<u64> {
+fn number(row: &csv::StringRecord, column: usize) -> io::Result<u64> {
+    row[column].parse().map_err(io::Error::other)
+}
+
+/// Replaces a file by those of its rows that stay, and returns how many those are.
+fn keep_rows(file: &Path, stays: impl Fn(&csv::StringRecord) -> io::Result<bool>) -> io::Result<u64> {
     let draft = file.with_extension("draft");
     let write = || {
         let (mut reader, mut writer, mut count) = (csv::Reader::from_path(file)?, create(&draft)?, 0);
         writer.write_record(reader.headers()?)?;
         for row in reader.records() {
             let row = row?;
-            if stays(row[0].parse().map_err(io::Error::other)?) {
+            if stays(&row)? {
                 writer.write_record(&row)?;
                 count += 1;
             }

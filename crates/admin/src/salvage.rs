@@ -11,6 +11,7 @@ use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
 use farline_protocol::timing::PROMISED_FAILOVER;
 use farline_protocol::wire::message::{
     ClientMetadata, Command, LAST_CUT_IS_UNKNOWN, MAP_IS_CHANGING, Rejection, Request, Response,
+    SURVIVORS_MAY_LAG,
 };
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,12 +36,14 @@ pub struct Shortfall {
     pub shards: Vec<StrandedShard>,
     /// How many shards there are in all.
     pub shard_count: usize,
-    /// Whether every replica of the witnesses' shard is missing, in this map or an earlier one. Then nothing can stop those members from serving old
-    /// records to the clients that reach them, if they are only cut off or paused. So a salvage needs
+    /// Whether three witnesses are missing, or all that there are, in this map or an earlier one. Then nothing can stop those
+    /// members from serving old records to the clients that reach them, if they are only cut off or paused. So a salvage needs
     /// [`Fate::Ended`].
     pub missing_may_serve: bool,
     /// Whether all that are left trail, and cannot tell which updates they have missed. A salvage then only writes its files.
     pub only_trailing_are_left: bool,
+    /// The same, where some that are left were active, but so few that all of them may have lagged.
+    pub survivors_may_lag: bool,
 }
 
 /// A shard with no complete replica within reach.
@@ -92,7 +95,7 @@ impl Survey {
         first_doubt: &mut Option<Instant>,
     ) -> Result<Option<Survey>> {
         let map = opened_map(client)?;
-        let responses = client.ask_each(map.members.iter().map(|member| request(&map, member, None)));
+        let responses = client.ask_each(map.members.iter().map(|member| request(&map, member, None, &[])));
         let (mut missing, mut opinions, mut denial) = (Vec::new(), Vec::new(), None);
         for (member, response) in map.members.iter().zip(responses) {
             match response {
@@ -114,7 +117,9 @@ impl Survey {
             || first_doubt.get_or_insert_with(Instant::now).elapsed() < PROMISED_FAILOVER;
         if let Some((address, reason)) = denial {
             let is_missing = |member: &MemberIndex| missing.contains(&map.members[member.index()].id);
-            if map.shards.iter().any(|it| it.serving().iter().all(is_missing)) && may_yet_notice() {
+            let is_cut_short = map.shards.iter().any(|it| it.serving().iter().all(is_missing))
+                || map.are_a_quorum(|witness| is_missing(&witness));
+            if is_cut_short && may_yet_notice() {
                 return Ok(None);
             }
             return Err(Error::Invalid(format!("there is nothing to salvage, says {address}: {reason}")));
@@ -145,10 +150,11 @@ impl Survey {
 
     /// Orders the salvage until a map opens, and returns that.
     fn order(&self, client: &mut Client) -> Result<Map> {
-        let (Survey { map, missing, coordinator, .. }, started) = (self, Instant::now());
+        let (Survey { map, missing, stranded, coordinator, .. }, started) = (self, Instant::now());
+        let spared = Vec::from_iter(map.shard_ids().filter(|shard| !stranded.contains(shard)));
         loop {
             // Unless it has given the salvage up, only the configuration store can say whether a map has opened.
-            let response = client.ask_each([request(map, coordinator, Some(missing.clone()))]).pop();
+            let response = client.ask_each([request(map, coordinator, Some(missing.clone()), &spared)]).pop();
             if let Some(Ok(Response::Rejected(Rejection::TooLarge(reason)))) = response {
                 return Err(Error::Failed(reason));
             }
@@ -175,13 +181,14 @@ impl Survey {
             let partial = map.placement(shard).replicas().filter(|&member| is_left(member));
             StrandedShard { shard: shard.0, partial: partial.map(address).collect() }
         });
+        let survivors_may_lag = !self.knows_last_cut && map.active().any(is_left);
         Shortfall {
             missing: map.indexes().filter(|&member| !is_left(member)).map(address).collect(),
             shards: stranded.collect(),
             shard_count: map.shards.len(),
-            missing_may_serve: !map.witnesses().iter().any(|&member| is_left(member))
-                || !map.unsealed.is_empty(),
-            only_trailing_are_left: !self.knows_last_cut,
+            missing_may_serve: map.are_a_quorum(|witness| !is_left(witness)) || !map.unsealed.is_empty(),
+            only_trailing_are_left: !self.knows_last_cut && !survivors_may_lag,
+            survivors_may_lag,
         }
     }
 }
@@ -198,8 +205,16 @@ pub(crate) fn map_in(store: &mut ConfigStore) -> Result<Map> {
         .ok_or_else(|| Error::Failed("the cluster is being bootstrapped anew".into()))
 }
 
-fn request(map: &Map, member: &Member, given_up: Option<Vec<NodeId>>) -> (SocketAddr, Request) {
-    (member.address, Request::Salvage { node: member.id, epoch: map.epoch, given_up })
+fn request(
+    map: &Map,
+    member: &Member,
+    given_up: Option<Vec<NodeId>>,
+    spared: &[ShardId],
+) -> (SocketAddr, Request) {
+    (
+        member.address,
+        Request::Salvage { node: member.id, epoch: map.epoch, given_up, spared: spared.to_vec() },
+    )
 }
 
 /// For each table that has lost records, how many.
@@ -227,7 +242,8 @@ pub fn shortfall(cluster: &str) -> Result<Shortfall> {
 /// is [`Fate::Ended`]. Should that be untrue, clients beside them may read stale records.
 ///
 /// Whatever a survivor still has of the lost records is first written to files, in a new folder in the working directory.
-/// If [only nodes that trail are left](Shortfall::only_trailing_are_left), that is all: it then fails, and names those files.
+/// If [only nodes that trail are left](Shortfall::only_trailing_are_left), or [all may have lagged](Shortfall::survivors_may_lag),
+/// that is all: it then fails, and names those files.
 pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<Vec<PerhapsOld>> {
     salvage_into(cluster, given_up, fate, Path::new("."))
 }
@@ -249,7 +265,9 @@ pub fn salvage_into(
     let folder = std::path::absolute(directory)?.join(format!("farline-salvage-{}", since_1970.as_millis()));
     let files = Files::write(&mut client, &survivors, &survey.stranded, folder)?;
     if !survey.knows_last_cut {
-        return Err(refusal(&files.trimmed(None)));
+        let reason =
+            if survey.shortfall().survivors_may_lag { SURVIVORS_MAY_LAG } else { LAST_CUT_IS_UNKNOWN };
+        return Err(refusal(reason, &files.trimmed(None)));
     }
     match give_up(&mut client, survey, given_up, fate) {
         Ok(()) => Ok(files.trimmed(Client::connect(cluster).ok().as_ref().map(Rpc::description))),
@@ -262,12 +280,17 @@ pub fn salvage_into(
 }
 
 /// The survivors lose their memory on either way on, so it says what has been kept of that.
-fn refusal(kept: &[PerhapsOld]) -> Error {
-    let describe = |PerhapsOld { table, file, records }: &PerhapsOld| {
-        format!("\n{table}: {records} records are kept, perhaps old, in {}", file.display())
+fn refusal(reason: &str, kept: &[PerhapsOld]) -> Error {
+    let describe = |PerhapsOld { table, file, records, changes }: &PerhapsOld| {
+        let changes = changes.iter().map(|it| format!(", and some later changes in {}", it.display()));
+        format!(
+            "\n{table}: {records} records are kept, perhaps old, in {}{}",
+            file.display(),
+            String::from_iter(changes)
+        )
     };
     Error::Failed(format!(
-        "nothing was given up, since {LAST_CUT_IS_UNKNOWN}{}\n{WAY_ON}",
+        "nothing was given up, since {reason}{}\n{WAY_ON}",
         String::from_iter(kept.iter().map(describe))
     ))
 }
@@ -298,13 +321,15 @@ fn give_up(client: &mut Client, mut survey: Survey, given_up: &[SocketAddr], fat
 
 /// This cannot go out of date: a node obeys the command only under the surveyed map, and for these very members.
 fn check_consent(shortfall: Shortfall, given_up: &[SocketAddr], fate: Fate) -> Result<()> {
-    let Shortfall { missing: addresses, missing_may_serve, only_trailing_are_left, .. } = shortfall;
+    let Shortfall {
+        missing: addresses, missing_may_serve, only_trailing_are_left, survivors_may_lag, ..
+    } = shortfall;
     if BTreeSet::from_iter(given_up) != BTreeSet::from_iter(&addresses) {
         return Err(Error::Invalid(format!("the missing members are {addresses:?}, and not {given_up:?}")));
     }
-    if missing_may_serve && !only_trailing_are_left && fate != Fate::Ended {
+    if missing_may_serve && !(only_trailing_are_left || survivors_may_lag) && fate != Fate::Ended {
         return Err(Error::Invalid(format!(
-            "{addresses:?} hold every replica of the witnesses' shard, so they may serve old records if they are only cut \
+            "{addresses:?} include too many of the witnesses, so they may serve old records if they are only cut \
              off or paused: make sure that they have ended, and say so (--confirm-ended, or Fate::Ended)"
         )));
     }

@@ -28,8 +28,8 @@ pub struct Arguments {
     give_up: Vec<SocketAddr>,
     // It is off because no program can tell an ended node from one that is cut off, and a false statement allows
     // stale reads. Give it after seeing that they have ended. It has no gain to measure (journal/salvage.md).
-    /// State that those nodes have ended, and are not just cut off or paused. It is required if they hold
-    /// every replica of the witnesses' shard, since nothing could then stop them from serving old records
+    /// State that those nodes have ended, and are not just cut off or paused. It is required if three of them
+    /// are witnesses, since nothing could then stop them from serving old records
     #[arg(long, requires = "give_up")]
     confirm_ended: bool,
     /// Where to make a folder for what the other nodes still have of the records that are given up
@@ -73,11 +73,17 @@ pub fn run(Arguments { reporting, give_up, confirm_ended, keep_in }: Arguments) 
             Some(reason) => println!("the cluster is serving reads again, but not all updates: {reason}"),
         }
         print_losses(lost_records);
-        for PerhapsOld { table, file, records } in perhaps_old {
+        for PerhapsOld { table, file, records, changes } in perhaps_old {
             println!(
                 "{table}: {records} of the given-up records are kept, perhaps old, in {}",
                 file.display()
             );
+            if let Some(changes) = changes {
+                println!(
+                    "{table}: some later changes to the given-up records are kept in {}",
+                    changes.display()
+                );
+            }
         }
     })
 }
@@ -97,10 +103,18 @@ pub fn print_losses(lost_records: &BTreeMap<String, u64>) {
 }
 
 fn print_shortfall(shortfall: &Shortfall) {
-    let Shortfall { missing, shards, shard_count, missing_may_serve, only_trailing_are_left, .. } = shortfall;
+    let Shortfall {
+        missing,
+        shards,
+        shard_count,
+        missing_may_serve,
+        only_trailing_are_left,
+        survivors_may_lag,
+    } = shortfall;
     let list = |nodes: &[SocketAddr]| nodes.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(" ");
-    if *only_trailing_are_left {
-        println!("Only nodes that trail are left, and they cannot tell which updates they have missed.");
+    if *only_trailing_are_left || *survivors_may_lag {
+        let who = if *survivors_may_lag { "may have lagged" } else { "trail" };
+        println!("Only nodes that {who} are left, and they cannot tell which updates they have missed.");
         println!("So no salvage is possible. To write what they have to files, as perhaps old, run");
         println!("  farline salvage --give-up {}", list(missing));
         return println!("{WAY_ON}");
@@ -131,9 +145,7 @@ fn print_shortfall(shortfall: &Shortfall) {
     println!("Nothing has been changed. If none of those nodes can be brought back, run");
     println!("  farline salvage --give-up {}", list(missing));
     if *missing_may_serve {
-        println!(
-            "They hold every replica of the witnesses' shard: if only cut off or paused, they may serve old records."
-        );
+        println!("Too many of them are witnesses: if only cut off or paused, they may serve old records.");
         println!("So make sure that they have ended, and add --confirm-ended.");
     }
 }

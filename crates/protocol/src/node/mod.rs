@@ -414,6 +414,7 @@ impl Node {
             Request::ClockOf(node) => self.clocks.tell(shared, node),
             Request::End(dismissal) => ending::obey(shared, replica, dismissal),
             Request::Remnants(from) => Response::Remnants(replica.remnants(from)),
+            Request::Changes(shards, after) => Response::Changes(replica.unsettled_changes(&shards, after)),
             Request::Tables => replica.list_tables(),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
@@ -469,8 +470,8 @@ impl Node {
             Request::Bundle(_) => {
                 Response::Rejected(Rejection::Invalid("a bundle has too few or too many calls".into()))
             }
-            Request::Salvage { epoch, given_up, .. } => {
-                self.reconfig.salvage(shared, replica, epoch, given_up)
+            Request::Salvage { epoch, given_up, spared, .. } => {
+                self.reconfig.salvage(shared, replica, epoch, given_up, spared)
             }
         }))
     }

@@ -96,14 +96,30 @@ pub struct Edit {
     shift: u8,
 }
 
+impl Edit {
+    /// Its operand, which follows `end` in `bytes`, and which that then follows.
+    #[inline(always)]
+    fn take_operand(self, bytes: &[u8], end: &mut usize) -> Option<u64> {
+        *end += usize::from(self.operand_bytes);
+        Some((i64::from_le_bytes(*bytes.get(..*end)?.last_chunk()?) >> self.unused_bits) as u64)
+    }
+}
+
+/// What [`apply`] would do.
+pub fn edits_with_operands(
+    edits: impl Iterator<Item = Edit>,
+    bytes: &[u8],
+    mut start: usize,
+) -> impl Iterator<Item = (Span, Change, u64)> {
+    edits.map_while(move |edit| Some((edit.span, edit.change, edit.take_operand(bytes, &mut start)?)))
+}
+
 /// Carries out a pattern's edits on a copy of a slot, with the operands that begin at `start` in `bytes`.
 #[inline(always)]
 pub fn apply(edits: impl Iterator<Item = Edit>, bytes: &[u8], start: usize, slot: &mut [u64]) {
     let mut end = start;
-    for Edit { mask, position, span, change, operand_bytes, unused_bits, shift } in edits {
-        end += usize::from(operand_bytes);
-        let Some(&word) = bytes.get(..end).and_then(<[u8]>::last_chunk) else { return };
-        let operand = (i64::from_le_bytes(word) >> unused_bits) as u64;
+    for edit @ Edit { mask, position, span, change, shift, .. } in edits {
+        let Some(operand) = edit.take_operand(bytes, &mut end) else { return };
         match change {
             // One formula for both spares a branch that would often go wrong.
             Change::Set | Change::AddInteger => {

@@ -19,7 +19,7 @@ use crate::wire::fetching::{CopyQuestion, FetchedPost};
 use crate::wire::imaging::{Batches, ImageQuestion};
 use crate::wire::log::{Image, LogRequest, LogResponse};
 use crate::wire::passing::Call;
-use crate::wire::remnants::Remnants;
+use crate::wire::remnants::{BatchName, Changes, Remnants};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tail::{TailRequest, TailResponse};
 use serde::de::DeserializeOwned;
@@ -80,6 +80,8 @@ pub enum Request {
         epoch: Epoch,
         /// If these are the very ones, the node claims an epoch without them.
         given_up: Option<Vec<NodeId>>,
+        /// The shards that must lose nothing by that, since the operator has kept no files of them (E14).
+        spared: Vec<ShardId>,
     },
     /// From a monitor: the node's [`Status`].
     Probe(Probe),
@@ -195,6 +197,8 @@ pub enum Request {
     Spread(CutMessage, Vec<MemberIndex>),
     /// To a node that has been sealed under a map whose members may lag.
     Tail(TailRequest),
+    /// As `Remnants`: the unsettled changes that it has of these shards, after this batch.
+    Changes(Vec<ShardId>, Option<BatchName>),
     /// From the sequencer of this cluster: give this receipt to the disk. An active member has it from a cut.
     Receipt(u64, Arc<Receipt>),
 }
@@ -243,6 +247,7 @@ impl Request {
                 | Request::Salvage { .. }
                 | Request::End(_)
                 | Request::Remnants(_)
+                | Request::Changes(..)
                 | Request::Tables
         )
     }
@@ -406,6 +411,8 @@ pub enum Response {
     NotPassedOn,
     /// See [`Request::Tail`].
     Tail(TailResponse),
+    /// See [`Request::Changes`].
+    Changes(Changes),
     /// The members of a branch that have applied a cut so far, the quickest first.
     Applied(Vec<MemberIndex>),
 }

@@ -35,6 +35,7 @@ use plan::{CutWork, Plan, lane_of};
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+pub use tail::CutBatch;
 use tail::Tail;
 
 /// A smaller cut is over before another thread has woken.
@@ -230,6 +231,9 @@ impl Applier {
         posts.for_each(|posted| posted.discard_excess(&self.inboxes, writers));
         self.fetched.forget(&self.metadata, &cut);
         self.discard_evicted(cut.settled);
+        if role.lagging_max > 0 {
+            self.tail.note_batches(&cut, &self.metadata);
+        }
         self.metadata.take_batches(&cut);
         for event in &cut.events {
             self.change_keys(role, event);

@@ -35,7 +35,7 @@ mod watching;
 
 use crate::Time;
 use crate::map::{Configuration, Map, Member, Predecessor};
-use crate::model::ids::{Epoch, NodeId};
+use crate::model::ids::{Epoch, NodeId, ShardId};
 use crate::node::context::{Effect, Settings, Shared, purpose};
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
@@ -77,6 +77,8 @@ pub struct Reconfiguration {
     /// The epoch that this node is asking the store for, and the members that an operator has given up.
     intent: Option<(Epoch, Vec<NodeId>)>,
     proposal: Option<Proposal>,
+    /// The shards that the last order for a salvage has spared.
+    spared: Vec<ShardId>,
     /// Whether anything has happened that may take the proposal further.
     has_news: bool,
     /// Whether the proposal is only waiting for nodes that respond.
@@ -118,6 +120,7 @@ impl Reconfiguration {
             proposal: None,
             has_news: false,
             is_proposing: false,
+            spared: Vec::new(),
             wanting_since: None,
             obstacle: None,
             stall: Stall::default(),

@@ -13,6 +13,7 @@ use crate::node::context::Shared;
 use crate::node::detector::Verdict;
 use crate::node::replica::Replica;
 use crate::timing::{POLL_INTERVAL, TAKEOVER_TRIP_MAX, TURN};
+use crate::wire::message::MORE_IS_AT_STAKE;
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
 use std::net::SocketAddr;
@@ -174,18 +175,17 @@ impl Reconfiguration {
         } else {
             proposal.drive(shared, detector, &self.casting, replica, outbox)
         };
+        let (epoch, is_salvage) = (proposal.epoch, proposal.is_salvage());
         self.is_proposing = matches!(stage, Stage::Waiting);
         let mut obstacle = None;
         match stage {
             Stage::Waiting => {}
             Stage::Blocked(reason) => obstacle = Some(reason),
             Stage::Failed => {
-                tracing::warn!(epoch = %proposal.epoch, "giving the proposal up");
+                tracing::warn!(%epoch, "giving the proposal up");
                 self.end_proposal();
             }
-            Stage::Drawn(opened)
-                if !proposal.is_salvage() && !self.continuity.admit(&detector.map, &opened.map) =>
-            {
+            Stage::Drawn(opened) if !is_salvage && !self.continuity.admit(&detector.map, &opened.map) => {
                 self.is_proposing = !self.store.is_out_of_reach(shared.now) && !self.continuity.is_broken();
                 if !self.continuity.is_broken() && !std::mem::replace(&mut self.continuity.is_check_due, true)
                 {
@@ -194,11 +194,12 @@ impl Reconfiguration {
                 self.store.poll_promptly(shared, POLL_INTERVAL)
             }
             Stage::Drawn(opened)
-                if proposal.is_salvage()
-                    && self.lease.forbids(shared.now, shared.me.id, &detector.map, &opened.map) =>
+                if is_salvage && self.lease.forbids(shared.now, shared.me.id, &detector.map, &opened.map) =>
             {
                 self.is_proposing = true
             }
+            // The operator's next order ends it.
+            Stage::Drawn(opened) if self.exceeds_order(&opened) => obstacle = Some(MORE_IS_AT_STAKE.into()),
             // The swap succeeds only if no other proposal has been made since.
             Stage::Drawn(opened) if self.store.can_swap(shared.now) => {
                 self.store.swap(shared, Configuration { opened: Some(opened), ..self.store.known.clone() });

@@ -4,12 +4,22 @@ use super::Reconfiguration;
 use super::proposal::Proposal;
 use super::selection::View;
 use super::turns::can_coordinate;
-use crate::model::ids::{Epoch, NodeId};
+use crate::map::Opened;
+use crate::model::ids::{Epoch, NodeId, ShardId};
 use crate::node::context::Shared;
 use crate::node::replica::Replica;
-use crate::wire::message::{LAST_CUT_IS_UNKNOWN, MAP_IS_CHANGING, Rejection, Response};
+use crate::wire::message::{
+    LAST_CUT_IS_UNKNOWN, MAP_IS_CHANGING, MORE_IS_AT_STAKE, Rejection, Response, SURVIVORS_MAY_LAG,
+};
+use farline_verbs::rules::Rule;
 
 impl Reconfiguration {
+    /// E14: whether a map would give up records of a shard that the operator's order has spared.
+    pub(super) fn exceeds_order(&self, opened: &Opened) -> bool {
+        let mut salvaged = opened.endings.last().into_iter().flat_map(|ending| &ending.stand_ins);
+        salvaged.any(|(shard, _)| self.spared.contains(shard)) && Rule::E14.holds()
+    }
+
     /// The one way past C4. It says which members this node waits for, and proposes an epoch without them if they
     /// are `given_up`. Nothing is remembered, so no proposal follows once the operator has stopped asking.
     pub fn salvage(
@@ -18,6 +28,7 @@ impl Reconfiguration {
         replica: &Replica,
         epoch: Epoch,
         given_up: Option<Vec<NodeId>>,
+        spared: Vec<ShardId>,
     ) -> Response {
         let refuse = |reason: &str| Response::Rejected(Rejection::Invalid(reason.into()));
         if let Some(reason) =
@@ -52,11 +63,21 @@ impl Reconfiguration {
             return refuse(MAP_IS_CHANGING);
         }
         if given_up.is_some() && !knows_last_cut {
-            return Response::Rejected(Rejection::TooLarge(LAST_CUT_IS_UNKNOWN.into()));
+            let reason = if view.knows_tables(&present) { SURVIVORS_MAY_LAG } else { LAST_CUT_IS_UNKNOWN };
+            return Response::Rejected(Rejection::TooLarge(reason.into()));
         }
-        let stranded = view.survey(&present).stranded().collect();
+        let stranded = match knows_last_cut {
+            true => Vec::from_iter(view.survey(&present).stranded()),
+            false => Vec::from_iter(detector.map.shard_ids()),
+        };
+        // E14: only the salvage itself has the members try the tail, and so finds those that cannot apply it.
+        if stranded.iter().any(|shard| spared.contains(shard)) && Rule::E14.holds() {
+            self.end_proposal();
+            return Response::Rejected(Rejection::TooLarge(MORE_IS_AT_STAKE.into()));
+        }
         if given_up.as_ref() == Some(&missing) && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
             self.end_proposal();
+            self.spared = spared;
             self.propose(
                 shared,
                 replica,

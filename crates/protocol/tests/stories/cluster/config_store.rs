@@ -72,12 +72,12 @@ fn a_late_order_to_salvage_leaves_a_newer_map_in_the_store() {
     (1..=3).for_each(|node| rig.freeze(node));
     rig.run(4000);
     let (node, epoch) = (rig.host(4).id, rig.map().epoch);
-    let survey = rig.ask(Some(4), &Request::Salvage { node, epoch, given_up: None });
+    let survey = rig.ask(Some(4), &Request::Salvage { node, epoch, given_up: None, spared: Vec::new() });
     let Response::Missing { members, .. } = survey else { panic!("the response is {survey:?}") };
     rig.cut_off_from_store.push(4);
     rig.run(300);
     rig.freeze(4);
-    rig.begin_asking(Some(4), &Request::Salvage { node, epoch, given_up: Some(members) });
+    rig.begin_asking(Some(4), &Request::Salvage { node, epoch, given_up: Some(members), spared: Vec::new() });
     rig.run(5);
     (1..=3).for_each(|node| rig.thaw(node));
     rig.run_until(FAILOVER_MS, |rig| !rig.is_active(4));

@@ -80,10 +80,13 @@ impl Rig {
     /// The response to the order, or to the question if that has led to no order.
     pub fn order_a_salvage(&mut self, coordinator: u16) -> Response {
         let (node, epoch) = (self.host(coordinator).id, self.map().epoch);
-        match self.ask(Some(coordinator), &Request::Salvage { node, epoch, given_up: None }) {
-            Response::Missing { members, .. } => {
-                self.ask(Some(coordinator), &Request::Salvage { node, epoch, given_up: Some(members) })
-            }
+        match self
+            .ask(Some(coordinator), &Request::Salvage { node, epoch, given_up: None, spared: Vec::new() })
+        {
+            Response::Missing { members, .. } => self.ask(
+                Some(coordinator),
+                &Request::Salvage { node, epoch, given_up: Some(members), spared: Vec::new() },
+            ),
             other => other,
         }
     }

@@ -24,7 +24,7 @@ fn rebuilding(updated: u64) -> (Rig, Shape) {
 
 fn salvage(rig: &mut Rig, given_up: Option<Vec<NodeId>>) -> Response {
     let (node, epoch) = (rig.host(4).id, rig.map().epoch);
-    rig.ask(Some(4), &Request::Salvage { node, epoch, given_up })
+    rig.ask(Some(4), &Request::Salvage { node, epoch, given_up, spared: Vec::new() })
 }
 
 fn missing(rig: &mut Rig) -> Vec<NodeId> {

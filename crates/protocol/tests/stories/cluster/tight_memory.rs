@@ -44,7 +44,7 @@ fn a_salvage_waits_for_a_new_node_if_no_member_has_room_for_the_rescued_records(
 
     let (node, epoch) = (rig.host(4).id, rig.map().epoch);
     let given_up = Some(rig.map().members.iter().map(|it| it.id).filter(|&id| id != node).collect());
-    let order = Request::Salvage { node, epoch, given_up };
+    let order = Request::Salvage { node, epoch, given_up, spared: Vec::new() };
     rig.ask(Some(4), &order);
     rig.run(1000);
     assert_eq!(rig.map().epoch, epoch, "node 4 has taken more than its memory");

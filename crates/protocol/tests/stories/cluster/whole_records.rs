@@ -32,7 +32,8 @@ pub fn crash_and_salvage(rig: &mut Rig, nodes: &[u16], coordinator: u16) {
     rig.release();
     rig.run(3000);
     let (node, epoch) = (rig.host(coordinator).id, rig.map().epoch);
-    let order = |given_up: Option<Vec<NodeId>>| Request::Salvage { node, epoch, given_up };
+    let order =
+        |given_up: Option<Vec<NodeId>>| Request::Salvage { node, epoch, given_up, spared: Vec::new() };
     let Response::Missing { members, .. } = rig.ask(Some(coordinator), &order(None)) else {
         panic!("nothing is stranded")
     };

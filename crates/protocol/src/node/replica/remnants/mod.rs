@@ -1,5 +1,7 @@
 //! Finds all that a member has of a shard: in a replica that trails or is partial, in what is left of a former one, and in images.
 
+mod changes;
+
 use super::{Membership, Replica};
 use crate::map::{Base, Loss, Position};
 use crate::model::ids::CutNumber;
