@@ -13,6 +13,16 @@ witnesses  ok
 salvage    ok
 salvage    ok                 F=3
 
+# Three witnesses and five, in any order.
+crossing   ok
+crossing   bad_stale_read     WITHOUT_OWN_SEAL_DOWN
+crossing   bad_stuck          WITHOUT_OWN_SEAL_UP
+crossing   bad_stale_read     WITHOUT_WITNESSES_GRANT
+crossing   bad_stale_read     WITHOUT_WAIT_FOR_THREE
+crossing   bad_witness  WITNESS=1    # five witnesses give way to three, with a cut committed and their sequencer running
+crossing   bad_witness  WITNESS=2    # three give way to five, on one seal
+crossing   bad_witness  WITNESS=3    # a sequencer and two more of five are given up while they run
+
 # Simpler rules that pass too.
 witnesses  ok                 ONE_SWAP CUTS=3
 witnesses  ok                 ONE_SWAP CUTS=1 RIVALS=3

@@ -208,9 +208,11 @@ fn layouts() -> Vec<String> {
         regions.into_iter().chain([layout::table_region(TableId(20))]).map(|region| region.0.into());
     let offsets = [
         layout::inboxes_bytes(crate::model::limits::WRITERS_MAX),
-        layout::cell_offset(writer_id, batch),
+        layout::Row::Usual.cell_offset(writer_id, batch),
+        layout::Row::Further.cell_offset(writer_id, batch),
         layout::OUTCOMES_BYTES,
-        layout::batch_offset(writer_id, batch),
+        layout::Row::Usual.batch_offset(writer_id, batch),
+        layout::Row::Further.batch_offset(writer_id, batch),
         layout::large_batch_offset(writer_id, batch),
         layout::outcome_offset(writer_id, 100_000),
         control::APPLIED,

@@ -83,6 +83,11 @@ pub fn rest_after(trip: Duration, least: Duration) -> Duration {
 
 /// How often a writer with work under way shows that it is alive.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// Where members may lag, joining waits for the last of them. So there a writer that has become idle keeps its session for
+/// this long, which is for a worker that computes between its calls,
+pub const IDLE_SESSION: Duration = Duration::from_secs(60);
+/// with a heartbeat this often.
+pub const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
 /// A heartbeat that is unanswered for this long is waiting behind data, so the next ones take a queue of their own.
 pub const DETOUR_AFTER: Duration = Duration::from_millis(200);
 /// No batch is taken from a ready line that may be older than this. The rest of the 2 s is for its cut.
@@ -248,6 +253,10 @@ const _: () = assert!(
 // The brief's pause of 300 ms gets nobody evicted.
 const _: () =
     assert!(total_ms(&[Duration::from_millis(300), HEARTBEAT_INTERVAL, CUT_TIME_MAX]) < PATIENCE.as_millis());
+// An idle writer's does not either.
+const _: () = assert!(
+    total_ms(&[Duration::from_millis(300), IDLE_HEARTBEAT_INTERVAL, CUT_TIME_MAX]) < PATIENCE.as_millis()
+);
 // Nor does data that holds a heartbeat up, with as long again for opening a link.
 const _: () = assert!(
     total_ms(&[HEARTBEAT_INTERVAL, DETOUR_AFTER, HEARTBEAT_INTERVAL, DETOUR_AFTER, CUT_TIME_MAX])

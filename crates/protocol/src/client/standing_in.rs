@@ -17,11 +17,11 @@ impl ClientEngine {
         self.pauses.replace(if self.resends_after_pause { Vec::new() } else { stops });
     }
 
-    /// When it should next be driven, to keep its readings of the nodes' clocks fresh. It is `None` while anything is
+    /// When it should next be driven, to keep its readings of the nodes' clocks fresh and its session alive. It is `None` while anything is
     /// under way.
     pub fn idle_until(&self) -> Option<Time> {
         let is_idle = self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle();
-        is_idle.then(|| self.writer.hidden_pauses.idle_until(self.shared.now))?
+        is_idle.then(|| self.writer.idle_until(self.shared.now))?
     }
 
     /// Whether it has updates that are not over, or whose outcome it has yet to learn.

@@ -106,7 +106,7 @@ pub struct Settings {
     pub copy_bytes: u64,
     /// Into how many lanes the applier divides the records.
     pub applier_lanes: usize,
-    /// How many writer ids have large places in its inboxes. Only a process that simulates many nodes gives fewer than
+    /// How many writer ids have large and further places in its inboxes. Only a process that simulates many nodes gives fewer than
     /// all, for want of addresses.
     pub large_inboxes: usize,
     /// Who runs the lanes of a large cut side by side. With none, they run one after another.

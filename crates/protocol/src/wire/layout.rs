@@ -8,6 +8,8 @@ use std::ops::Range;
 
 /// How many places a writer has in each inbox. Only what is written costs memory.
 pub const PLACES: usize = 32;
+/// It has so many [further](Row::Further) ones, which it uses only while a member lags.
+pub const FURTHER_PLACES: usize = 96;
 /// Each has a *cell* for a batch's heading, and for the rest of it if that fits. Every node looks at the heading of every
 /// batch, so the cells lie close together.
 pub const CELL_BYTES: u64 = 128;
@@ -18,23 +20,38 @@ pub const LARGE_PLACES: usize = 6;
 /// The room in each of those.
 pub const LARGE_PLACE_BYTES: u64 = 6 << 20;
 
-/// One of the three parts of [`INBOXES`], in which each writer id has so many rooms of one size.
+/// One of the parts of [`INBOXES`], in which each writer id has so many rooms of one size.
 #[derive(Clone, Copy)]
 struct Tier {
     start: u64,
+    /// From one writer id's rooms to the next's.
+    stride: u64,
     rooms: u64,
     room_bytes: u64,
 }
 
-const CELLS: Tier = Tier { start: 0, rooms: PLACES as u64, room_bytes: CELL_BYTES };
-const SMALL: Tier =
-    Tier { start: CELLS.start_of(WRITERS_MAX), rooms: PLACES as u64, room_bytes: PLACE_BYTES };
-const LARGE: Tier =
-    Tier { start: SMALL.start_of(WRITERS_MAX), rooms: LARGE_PLACES as u64, room_bytes: LARGE_PLACE_BYTES };
+const CELLS: Tier = Tier::new(0, PLACES, CELL_BYTES);
+const FURTHER_CELLS: Tier = Tier::new(CELLS.start_of(WRITERS_MAX), FURTHER_PLACES, CELL_BYTES);
+const SMALL: Tier = Tier::new(FURTHER_CELLS.start_of(WRITERS_MAX), PLACES, PLACE_BYTES);
+/// The last two take turns, so that a region can end after any writer id's.
+const LARGE: Tier = Tier {
+    stride: LARGE_PLACES as u64 * LARGE_PLACE_BYTES + FURTHER_PLACES as u64 * PLACE_BYTES,
+    ..Tier::new(SMALL.start_of(WRITERS_MAX), LARGE_PLACES, LARGE_PLACE_BYTES)
+};
+const FURTHER: Tier =
+    Tier { stride: LARGE.stride, ..Tier::new(LARGE.end_of(0), FURTHER_PLACES, PLACE_BYTES) };
 
 impl Tier {
+    const fn new(start: u64, rooms: usize, room_bytes: u64) -> Tier {
+        Tier { start, stride: rooms as u64 * room_bytes, rooms: rooms as u64, room_bytes }
+    }
+
     const fn start_of(self, writer_id: usize) -> u64 {
-        self.start + writer_id as u64 * self.rooms * self.room_bytes
+        self.start + writer_id as u64 * self.stride
+    }
+
+    const fn end_of(self, writer_id: usize) -> u64 {
+        self.start_of(writer_id) + self.rooms * self.room_bytes
     }
 
     fn offset(self, writer_id: WriterId, batch: BatchNumber) -> u64 {
@@ -51,7 +68,7 @@ pub const HISTORY: RegionId = RegionId(2);
 /// On the sequencer: for each writer, a ring of the combiner's outcomes.
 pub const OUTCOMES: RegionId = RegionId(3);
 
-/// The size of [`INBOXES`], if so many writer ids have large places.
+/// The size of [`INBOXES`], if so many writer ids have large and further places.
 pub fn inboxes_bytes(large_inboxes: usize) -> u64 {
     LARGE.start_of(large_inboxes)
 }
@@ -65,24 +82,45 @@ pub fn table_region(table: TableId) -> RegionId {
     RegionId(table.0)
 }
 
-/// A batch's cell in [`INBOXES`].
-pub fn cell_offset(writer_id: WriterId, batch: BatchNumber) -> u64 {
-    CELLS.offset(writer_id, batch)
+/// Which of its writer's cells and places a batch has. That is the same on every member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Row {
+    /// Among members that keep up, no other memory is ever touched.
+    #[default]
+    Usual,
+    /// D5: the usual one still has a batch that has yet to settle.
+    Further,
 }
 
-/// Its place.
-pub fn batch_offset(writer_id: WriterId, batch: BatchNumber) -> u64 {
-    SMALL.offset(writer_id, batch)
+impl Row {
+    /// In the order in which to look for a batch.
+    pub const ALL: [Row; 2] = [Row::Usual, Row::Further];
+
+    /// How many places it has.
+    pub fn places(self) -> usize {
+        if self == Row::Usual { PLACES } else { FURTHER_PLACES }
+    }
+
+    /// A batch's cell in [`INBOXES`].
+    pub fn cell_offset(self, writer_id: WriterId, batch: BatchNumber) -> u64 {
+        if self == Row::Usual { CELLS } else { FURTHER_CELLS }.offset(writer_id, batch)
+    }
+
+    /// Its place.
+    pub fn batch_offset(self, writer_id: WriterId, batch: BatchNumber) -> u64 {
+        if self == Row::Usual { SMALL } else { FURTHER }.offset(writer_id, batch)
+    }
 }
 
-/// Its large place.
+/// A batch's large place, whichever its row is.
 pub fn large_batch_offset(writer_id: WriterId, batch: BatchNumber) -> u64 {
     LARGE.offset(writer_id, batch)
 }
 
 /// All of a writer id's cells and places in [`INBOXES`].
-pub fn inbox_ranges(writer_id: WriterId) -> [Range<u64>; 3] {
-    [CELLS, SMALL, LARGE].map(|tier| tier.start_of(writer_id.index())..tier.start_of(writer_id.index() + 1))
+pub fn inbox_ranges(writer_id: WriterId) -> [Range<u64>; 5] {
+    let tiers = [CELLS, FURTHER_CELLS, SMALL, LARGE, FURTHER];
+    tiers.map(|tier| tier.start_of(writer_id.index())..tier.end_of(writer_id.index()))
 }
 
 /// Where a writer's outcome of a given number goes in [`OUTCOMES`].

@@ -8,7 +8,8 @@ use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, W
 use farline_protocol::model::metadata::{Advance, Cut, Event, Metadata};
 use farline_protocol::node::{Effect, Node, RpcId, Settings};
 use farline_protocol::wire::layout::{
-    self, CONTROL, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES, control,
+    self, CONTROL, FURTHER_PLACES, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES, Row,
+    control,
 };
 use farline_protocol::wire::message::{self, Command, CutMessage, Request, Response};
 use farline_verbs::{Memory, Outbox, Tag};
@@ -299,10 +300,12 @@ fn a_writers_inbox_is_given_back_when_it_is_evicted_or_its_epoch_ends() {
     let inboxes = Arc::clone(newcomer.memory.registry().region(INBOXES).expect("it has settled"));
     let ends = |writer_id| {
         let batches = |places| (0..places as u64).map(BatchNumber);
-        let small = batches(PLACES).map(move |batch| (layout::batch_offset(writer_id, batch), PLACE_BYTES));
+        let places =
+            move || Row::ALL.into_iter().flat_map(move |row| batches(row.places()).map(move |it| (row, it)));
+        let small = places().map(move |(row, batch)| (row.batch_offset(writer_id, batch), PLACE_BYTES));
         let large = batches(LARGE_PLACES)
             .map(move |it| (layout::large_batch_offset(writer_id, it), LARGE_PLACE_BYTES));
-        let cells = batches(PLACES).map(move |it| (layout::cell_offset(writer_id, it), layout::CELL_BYTES));
+        let cells = places().map(move |(row, it)| (row.cell_offset(writer_id, it), layout::CELL_BYTES));
         cells.chain(small).chain(large).flat_map(|(start, bytes)| [start, start + bytes - 8])
     };
     sessions.into_iter().flat_map(ends).for_each(|offset| inboxes.store(offset, 1));
@@ -310,11 +313,22 @@ fn a_writers_inbox_is_given_back_when_it_is_evicted_or_its_epoch_ends() {
         || sessions.map(|writer_id| ends(writer_id).filter(|&offset| inboxes.load(offset) == 1).count());
 
     newcomer.apply_cut(BEGAN.next().next(), vec![Event::Evict(sessions[1])]);
-    assert_eq!(words_kept(), [2 * (2 * PLACES + LARGE_PLACES), 0, 2 * (2 * PLACES + LARGE_PLACES)]);
+    assert_eq!(
+        words_kept(),
+        [
+            2 * (2 * (PLACES + FURTHER_PLACES) + LARGE_PLACES),
+            0,
+            2 * (2 * (PLACES + FURTHER_PLACES) + LARGE_PLACES)
+        ]
+    );
     newcomer.seal(maps[2].epoch, &maps[1]);
     assert_eq!(
         words_kept(),
-        [2 * (2 * PLACES + LARGE_PLACES), 0, 2 * (2 * PLACES + LARGE_PLACES)],
+        [
+            2 * (2 * (PLACES + FURTHER_PLACES) + LARGE_PLACES),
+            0,
+            2 * (2 * (PLACES + FURTHER_PLACES) + LARGE_PLACES)
+        ],
         "it may yet have to log them"
     );
     newcomer.open(&Arc::new(Map { began: BEGAN.next().next(), ..Map::clone(&maps[2]) }));

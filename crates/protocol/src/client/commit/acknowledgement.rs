@@ -20,7 +20,7 @@ use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::FORWARDED_MAX;
 use crate::model::session_outcome::RequestOutcome;
 use crate::model::stages::StageTimes;
-use crate::timing::{RETRY_INTERVAL_MAX, VIEW_STALE_AFTER, retry_interval};
+use crate::timing::{IDLE_SESSION, RETRY_INTERVAL_MAX, VIEW_STALE_AFTER, retry_interval};
 use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, CONTROL, OUTCOMES, control};
@@ -242,9 +242,11 @@ impl Acknowledgements {
         }
         // Saying at the end that all outcomes were taken lets the metadata forget them.
         let is_due = if is_under_way {
+            self.pulse.go_on_until(if self.may_lag { now + IDLE_SESSION } else { now });
             shared.is_due(self.pulse.next)
         } else {
             self.outcomes_taken > self.told_outcomes_taken
+                || self.pulse.next_while_idle().is_some_and(|it| shared.is_due(it))
         };
         if newly_ready || is_due || self.untold_ruling_bytes > TAKEN_RULING_BYTES_MAX {
             self.tell(shared, view, outbox, key, (session, batches), first_stop());

@@ -46,7 +46,9 @@ impl Writer {
 
     pub(super) fn ask_for_rulings(&mut self, sender: &mut Sender) {
         let closed = self.batches.iter_mut().take_while(|batch| batch.number <= self.acknowledgements.closed);
-        closed.for_each(|batch| batch.petitioning.ask(sender, batch.serial, batch.number));
+        closed.for_each(|batch| {
+            batch.petitioning.ask(sender, batch.serial, (batch.number, batch.delivery.posts.row))
+        });
     }
 
     /// R4: a batch is ready only when it, and all before it, are in memory on every replica, or else on partners (E1).

@@ -19,6 +19,7 @@ use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
 use crate::model::table::Place;
 use crate::wire::forwarding::Errand;
+use crate::wire::layout::Row;
 
 impl Writer {
     pub(super) fn under_way_bytes(&self) -> usize {
@@ -32,13 +33,13 @@ impl Writer {
             < self.window.bytes().min(self.window.share_bytes.saturating_sub(unsettled_bytes))
     }
 
+    pub(super) fn next_row(&self) -> Option<Row> {
+        self.acknowledgements.occupancy.row_for(self.last_batch.next(), self.acknowledgements.closed)
+    }
+
     /// A batch needs a place in the inboxes.
     fn has_place_for_a_batch(&self) -> bool {
-        self.batches.len() < BATCHES_IN_FLIGHT
-            && self
-                .acknowledgements
-                .occupancy
-                .has_place_for(self.last_batch.next(), self.acknowledgements.closed)
+        self.batches.len() < BATCHES_IN_FLIGHT && self.next_row().is_some()
     }
 
     /// No lock is taken while there is no room for a batch that would free it.
@@ -73,6 +74,8 @@ impl Writer {
         let updates = self.locking.news + if may_forward { self.queues.overflow.len() } else { 0 };
         updates > 0
             && self.has_place_for_a_batch()
+            && shared
+                .is_due(self.last_decided + self.acknowledgements.occupancy.spacing(self.last_batch.next()))
             && self.have_gathered(shared, updates, self.last_decided, 1)
     }
 

@@ -50,6 +50,7 @@ impl Writer {
         if batch.is_empty() {
             return self.spare_batches.push(batch);
         }
+        batch.delivery.posts.row = self.next_row().expect("a batch is begun only when it has a place");
         (self.last_batch, batch.load_bytes) = (batch.number, portion.bytes());
         if self.changes.has_unguarded_edits() {
             self.acknowledgements.edited = batch.number;

@@ -145,6 +145,12 @@ impl Writer {
         self.queues.updates() == 0 && self.batches.is_empty() && self.locking.is_idle()
     }
 
+    /// When it should next be driven while it is idle, or `None` while it expects an answer.
+    pub fn idle_until(&self, now: Time) -> Option<Time> {
+        let heartbeat = self.session.map_or(Some(Time::MAX), |_| self.acknowledgements.pulse.idle_until(now));
+        Some(heartbeat?.min(self.hidden_pauses.idle_until(now)?))
+    }
+
     /// Whether it has no updates, and only has to be driven for its last locks to be given back.
     pub fn is_giving_back(&self) -> bool {
         self.session.is_some() && self.updates() == 0 && !self.locking.is_idle()

@@ -8,6 +8,7 @@ use crate::model::form::Form;
 use crate::model::ids::{BatchNumber, MemberIndex};
 use crate::model::update::{Action, Outcome, Step};
 use crate::wire::inbox::Posted;
+use crate::wire::layout::Row;
 use crate::wire::petition::{OpenRuns, Petition};
 
 /// A petition is heard whole, so this bounds the time that its guarded updates add to a cut.
@@ -86,7 +87,7 @@ impl Petitioning {
     }
 
     /// R5: to be called only once the batch's cut has closed, since a node leaves the ruling as soon as it stores that.
-    pub fn ask(&mut self, sender: &mut Sender, serial: u32, batch: BatchNumber) {
+    pub fn ask(&mut self, sender: &mut Sender, serial: u32, batch: (BatchNumber, Row)) {
         if self.lacks_ruling() && !std::mem::replace(&mut self.is_asking, true) {
             let (writer_id, view) = (sender.session.writer_id, sender.view);
             let peer = self.local.and(view.local_node).unwrap_or(view.sequencer());

@@ -6,7 +6,7 @@
 
 use super::policy::LONG_QUEUE;
 use crate::Time;
-use crate::timing::{DETOUR_AFTER, HEARTBEAT_INTERVAL, PATIENCE};
+use crate::timing::{DETOUR_AFTER, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, PATIENCE};
 use crate::wire::heartbeat::Heartbeat;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +21,8 @@ pub enum Way {
 pub struct Pulse {
     /// When the next heartbeat is due.
     pub next: Time,
+    /// Until when it keeps its session, even with nothing under way.
+    lasts_until: Time,
     /// How many writers there are. It is zero before the first response of any session.
     pub writers: usize,
     /// Among how many the cluster's room is shared. That is more than the writers while cuts take long.
@@ -48,6 +50,22 @@ impl Pulse {
             detour_trip: self.detour_trip,
             ..Pulse::default()
         }
+    }
+
+    pub fn go_on_until(&mut self, moment: Time) {
+        self.lasts_until = moment;
+    }
+
+    /// When the next heartbeat is due while nothing is under way, if any is.
+    pub fn next_while_idle(&self) -> Option<Time> {
+        Some(self.next + (IDLE_HEARTBEAT_INTERVAL - HEARTBEAT_INTERVAL)).filter(|&it| it < self.lasts_until)
+    }
+
+    /// When a writer with nothing under way should next be driven, or `None` while it expects a response.
+    pub fn idle_until(&self, now: Time) -> Option<Time> {
+        let Some(next) = self.next_while_idle() else { return Some(Time::MAX) };
+        let is_awaited = |sent: &Time| now < *sent + DETOUR_AFTER;
+        (!self.unanswered.iter().flatten().any(is_awaited)).then_some(next)
     }
 
     /// To be called in each turn. A response is taken before the clock is read, and a pause may lie between the two.

@@ -27,6 +27,7 @@ use crate::node::context::{Role, Shared, purpose};
 use crate::timing::{PATIENCE, RETRY_INTERVAL};
 use crate::wire::delivery::{Courier, Delivery, Parcel};
 use crate::wire::inbox::{Changes, Enclosures, Session};
+use crate::wire::layout::Row;
 use crate::wire::occupancy::Occupancy;
 use crate::wire::petition::Petition;
 use crate::wire::tags::{self, Label};
@@ -71,6 +72,8 @@ pub struct Combiner {
     /// The last batch that may go in a cut.
     imaged: BatchNumber,
     occupancy: Occupancy,
+    /// When it made its last batch.
+    last_begun: Time,
     /// Whether the last batch left updates over that could have run.
     is_behind: bool,
     decides_until: Time,
@@ -97,6 +100,7 @@ impl Combiner {
             closed_batch: BatchNumber(0),
             imaged: BatchNumber(0),
             occupancy: Occupancy::default(),
+            last_begun: Time::ZERO,
             is_behind: false,
             decides_until: Time::MAX,
             next_batch: Time::ZERO,
@@ -260,11 +264,12 @@ impl Combiner {
         // While one batch is being posted, updates gather for the next, unless that is full already.
         if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
-            && self.occupancy.has_place_for(self.last_batch.next(), self.closed_batch)
+            && let Some(row) = self.occupancy.row_for(self.last_batch.next(), self.closed_batch)
+            && shared.is_due(self.last_begun + self.occupancy.spacing(self.last_batch.next()))
             && shared.now < self.decides_until
             && (self.is_behind || shared.is_due(self.next_batch))
         {
-            self.start_batch(shared, role, metadata, arbiter);
+            self.start_batch(shared, role, metadata, arbiter, row);
             self.is_behind = self.backlog.has_news();
         }
     }
@@ -289,7 +294,14 @@ impl Combiner {
         }
     }
 
-    fn start_batch(&mut self, shared: &mut Shared, role: &Role, metadata: &Metadata, arbiter: &mut Arbiter) {
+    fn start_batch(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        metadata: &Metadata,
+        arbiter: &mut Arbiter,
+        row: Row,
+    ) {
         assert!(
             self.posting.len() < BATCHES_IN_FLIGHT,
             "a batch would overwrite an earlier one in the inbox"
@@ -318,6 +330,7 @@ impl Combiner {
         let mut delivery = Delivery::default();
         let posts = &mut delivery.posts;
         posts.encode(&role.map, self.me, number, &self.changes, Enclosures::default());
+        (posts.row, self.last_begun) = (row, shared.now);
         self.occupancy.note(number, posts);
         self.next_batch = pace::next_round(shared.now, role, posts.members().count());
         delivery.begin(shared.now);

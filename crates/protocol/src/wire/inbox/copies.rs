@@ -12,7 +12,7 @@ use super::heading::{HEADING_BYTES, HEADING_WORDS, Heading};
 use super::posted::Session;
 use super::posts::Posts;
 use crate::model::ids::{BatchNumber, MemberIndex};
-use crate::wire::layout::{self, CONTROL, INBOXES, PLACE_BYTES};
+use crate::wire::layout::{CONTROL, INBOXES, PLACE_BYTES, Row};
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Region, WorkRequest};
 use twox_hash::XxHash3_64;
@@ -48,7 +48,7 @@ impl Posts {
         batch: BatchNumber,
         request: &mut WorkRequest,
     ) {
-        let mut start = layout::batch_offset(writer.writer_id, batch) + PLACE_BYTES;
+        let mut start = self.row.batch_offset(writer.writer_id, batch) + PLACE_BYTES;
         for (index, &member) in copied.iter().enumerate() {
             let heading = self.heading(member);
             start -= copy_bytes(heading);
@@ -77,7 +77,11 @@ pub struct Copy {
 impl Copy {
     /// The copies that a partner has of a batch's posts.
     pub fn all(inboxes: &Region, writer: Session, batch: BatchNumber) -> impl Iterator<Item = Copy> {
-        let (place, mut left_bytes) = (layout::batch_offset(writer.writer_id, batch), PLACE_BYTES);
+        Row::ALL.into_iter().flat_map(move |row| Copy::all_in(row, inboxes, writer, batch))
+    }
+
+    fn all_in(row: Row, inboxes: &Region, writer: Session, batch: BatchNumber) -> impl Iterator<Item = Copy> {
+        let (place, mut left_bytes) = (row.batch_offset(writer.writer_id, batch), PLACE_BYTES);
         std::iter::from_fn(move || {
             let mut trailer = [0; TRAILER_WORDS];
             inboxes.read(place + left_bytes.checked_sub(TRAILER_BYTES)?, &mut trailer);

@@ -5,7 +5,7 @@ use super::heading::{HEADING_BYTES, HEADING_WORDS, Heading};
 use crate::model::bounded::{BOUNDED_STEPS_MAX, RULING_BYTES_MAX, Ruling};
 use crate::model::ids::{BatchNumber, Incarnation, WriterId};
 use crate::model::update::STEPS_MAX;
-use crate::wire::layout::{self, CELL_BYTES, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES};
+use crate::wire::layout::{self, CELL_BYTES, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, Row};
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Region, WorkRequest};
 use std::ops::Range;
@@ -45,24 +45,35 @@ pub struct Session {
 pub struct Posted {
     entries_offset: u64,
     heading: Heading,
+    row: Row,
     is_large: bool,
 }
 
 impl Posted {
     /// The batch's post, if its heading is here. That does not show that the rest is.
     pub fn find(inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
-        let cell = layout::cell_offset(writer.writer_id, batch);
+        Row::ALL.into_iter().find_map(|row| Posted::find_in(row, inboxes, writer, batch))
+    }
+
+    fn find_in(row: Row, inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
+        let cell = row.cell_offset(writer.writer_id, batch);
         let [incarnation, number, first, second, ..] = inboxes.read_line(cell);
         let heading = Heading::from_words([incarnation, number, first, second]);
         let ruling_words = heading.ruling_words as u64;
         let words = (HEADING_WORDS + heading.content_words()) as u64 + ruling_words;
         let is_large = words > PLACE_BYTES / 8;
-        let place = if is_large { layout::large_batch_offset } else { layout::batch_offset };
-        let offset = if fits_in_cell(words, ruling_words) { cell } else { place(writer.writer_id, batch) };
+        let offset = if fits_in_cell(words, ruling_words) {
+            cell
+        } else if is_large {
+            layout::large_batch_offset(writer.writer_id, batch)
+        } else {
+            row.batch_offset(writer.writer_id, batch)
+        };
         let is_found = (heading.writer, heading.batch) == (writer.incarnation, batch);
         (is_found && words <= LARGE_PLACE_BYTES / 8).then_some(Posted {
             entries_offset: offset + HEADING_BYTES as u64 + 8 * ruling_words,
             heading,
+            row,
             is_large,
         })
     }
@@ -92,7 +103,7 @@ impl Posted {
 
     /// Gives back its pages beyond the share of one of so many `writers`. Copies for others may lie behind it (E3).
     pub fn discard_excess(self, inboxes: &Region, writers: usize) {
-        let places = if self.is_large { LARGE_PLACES } else { PLACES };
+        let places = if self.is_large { LARGE_PLACES } else { self.row.places() };
         let kept_bytes = (KEPT_BYTES / (places * writers.max(1)) as u64).max(KEPT_OF_A_PLACE_BYTES_MIN);
         if 8 * self.heading.content_words() as u64 > kept_bytes {
             let start = self.entries_offset - (HEADING_BYTES + 8 * self.heading.ruling_words) as u64;
@@ -122,19 +133,24 @@ impl Posted {
     /// Leaves a ruling in its batch's place, if the writer has made room for it on this node.
     pub fn leave_ruling(inboxes: &Region, incarnation: Incarnation, ruling: &Ruling) {
         let Ruling { writer_id, batch, .. } = *ruling;
-        let posted = Posted::find(inboxes, Session { writer_id, incarnation }, batch);
-        let Some(room) = posted.and_then(|posted| posted.heading.ruling_words.checked_sub(1)) else { return };
+        let Some(posted) = Posted::find(inboxes, Session { writer_id, incarnation }, batch) else { return };
+        let Some(room) = posted.heading.ruling_words.checked_sub(1) else { return };
         let mut words = vec![0_u64; room.min(RULING_BYTES_MAX / 8)];
         if let Ok(length) = postcard::to_slice(ruling, words.as_mut_bytes()).map(|it| it.len().div_ceil(8)) {
-            let offset = layout::batch_offset(writer_id, batch) + HEADING_BYTES as u64;
+            let offset = posted.row.batch_offset(writer_id, batch) + HEADING_BYTES as u64;
             inboxes.write(offset + 8, &words[..length]);
             inboxes.store(offset, length as u64);
         }
     }
 
     /// READs a batch's room for its ruling, which has so many `words`.
-    pub fn ask_for_ruling(request: &mut WorkRequest, writer_id: WriterId, batch: BatchNumber, words: usize) {
-        let offset = layout::batch_offset(writer_id, batch) + HEADING_BYTES as u64;
+    pub fn ask_for_ruling(
+        request: &mut WorkRequest,
+        writer_id: WriterId,
+        (batch, row): (BatchNumber, Row),
+        words: usize,
+    ) {
+        let offset = row.batch_offset(writer_id, batch) + HEADING_BYTES as u64;
         request.read(INBOXES, 1, [offset]).fence().read(INBOXES, words - 1, [offset + 8]);
     }
 

@@ -8,7 +8,7 @@ use super::posted::fits_in_cell;
 use super::recipients::Recipients;
 use crate::map::{Map, Placement};
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, WriterId};
-use crate::wire::layout::{self, CONTROL, INBOXES, LARGE_PLACE_BYTES, PLACE_BYTES};
+use crate::wire::layout::{self, CONTROL, INBOXES, LARGE_PLACE_BYTES, PLACE_BYTES, Row};
 use farline_verbs::WorkRequest;
 use farline_verbs::rules::Rule;
 use zerocopy::IntoBytes;
@@ -32,6 +32,7 @@ pub struct Enclosures<'a> {
 pub struct Posts {
     by_member: Vec<Vec<u8>>,
     pub recipients: Recipients,
+    pub row: Row,
     /// By member: whether it is a spare of any shard.
     are_spares: Vec<bool>,
     sequencer: MemberIndex,
@@ -180,10 +181,10 @@ impl Posts {
                 // The word in which a ruling will have its length stays in the small place.
                 rest = &rest[..8];
             }
-            request.write_bytes(INBOXES, layout::batch_offset(writer_id, batch) + skipped, rest);
+            request.write_bytes(INBOXES, self.row.batch_offset(writer_id, batch) + skipped, rest);
             bytes = &bytes[..HEADING_BYTES];
         }
-        let cell = layout::cell_offset(writer_id, batch);
+        let cell = self.row.cell_offset(writer_id, batch);
         // C8: a spare answers for a batch that it finds, so that must be whole by then.
         if self.are_spares[member.index()] {
             if let Some(rest) = bytes.split_off(HEADING_BYTES..).filter(|rest| !rest.is_empty()) {

@@ -47,8 +47,8 @@ fn find(post: &[u64]) -> (Vec<u64>, std::ops::Range<usize>) {
     let (inboxes, mut words) = (Region::sparse(layout::inboxes_bytes(2)).unwrap(), Vec::new());
     let writer = Session { writer_id: WriterId(1), incarnation: Incarnation(1) };
     let cell_words = post.len().min(layout::CELL_BYTES as usize / 8);
-    inboxes.write(layout::cell_offset(writer.writer_id, BatchNumber(1)), &post[..cell_words]);
-    for place in [layout::batch_offset, layout::large_batch_offset] {
+    inboxes.write(layout::Row::Usual.cell_offset(writer.writer_id, BatchNumber(1)), &post[..cell_words]);
+    for place in [|id, batch| layout::Row::Usual.batch_offset(id, batch), layout::large_batch_offset] {
         inboxes.write(
             place(writer.writer_id, BatchNumber(1)) + HEADING_BYTES as u64,
             &post[HEADING_BYTES / 8..],

@@ -46,12 +46,12 @@ fn inboxes(rig: &Rig, node: u16) -> Arc<Region> {
 }
 
 fn cell() -> u64 {
-    layout::cell_offset(BATCH.0, BATCH.1)
+    layout::Row::Usual.cell_offset(BATCH.0, BATCH.1)
 }
 
 /// A line in the middle of its entries.
 fn middle() -> u64 {
-    layout::batch_offset(BATCH.0, BATCH.1) + 128
+    layout::Row::Usual.batch_offset(BATCH.0, BATCH.1) + 128
 }
 
 fn lose(inboxes: &Region) {

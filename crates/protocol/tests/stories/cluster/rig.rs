@@ -163,7 +163,7 @@ impl Rig {
         Rig::begin(Map::first(CLUSTER, Epoch(1), numbers.map(member).collect()), Settings::default())
     }
 
-    fn begin(first: Map, settings: Settings) -> Rig {
+    pub fn begin(first: Map, settings: Settings) -> Rig {
         Rig::begin_with(first, settings, |_| true)
     }
 

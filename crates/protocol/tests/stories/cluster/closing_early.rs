@@ -1,0 +1,287 @@
+//! Among nine machines a cut closes without up to three members that lag. All that needs those waits until it has settled.
+
+use super::lagging::holders;
+use super::*;
+use farline_protocol::Time;
+use farline_protocol::client::{ClientEngine, Done, Token};
+use farline_protocol::model::ids::Incarnation;
+use farline_protocol::model::metadata::Pin;
+use farline_protocol::model::slot;
+use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
+use farline_protocol::wire::layout::{self, CONTROL, control};
+use farline_protocol::wire::message::Command;
+
+stories! {
+    D1: a_new_table_waits_for_every_member,
+    D1: no_cut_closes_while_every_replica_of_a_shard_lags,
+    R5: no_cut_closes_while_more_than_a_third_lag,
+    D4: a_primary_that_lags_is_no_ground_for_a_refusal,
+    D5: a_writer_overwrites_nothing_that_a_member_has_yet_to_apply,
+    D8: the_lock_of_an_evicted_writer_stands_until_its_primary_has_caught_up,
+    D8: a_writer_has_joined_and_a_state_is_pinned_only_on_every_member,
+}
+
+const TOKEN: Token = Token { serial: 0, tag: 0 };
+const NODES: u16 = 9;
+const RECORDS: u64 = 256;
+/// Far longer than a commit takes that waits for nobody.
+pub const PROMPT_MS: u64 = 20;
+
+pub struct Story {
+    pub rig: Rig,
+    pub table: Shape,
+    /// The members that are no witnesses. The first is the one to lag.
+    pub others: Vec<u16>,
+    /// A record of which that one is the primary.
+    id: u64,
+}
+
+impl Story {
+    /// Every record has had one update.
+    pub fn new() -> Story {
+        let mut rig = Rig::going_round(NODES, Settings::default());
+        assert_eq!((rig.map().lagging_max(), rig.witnesses().len()), (3, 5));
+        let table = rig.create(RECORDS);
+        rig.add(table);
+        rig.run(10);
+        let others = Vec::from_iter((1..=NODES).filter(|node| !rig.witnesses().contains(node)));
+        let id = (0..RECORDS).find(|&id| holders(&rig, table, id)[0] == others[0]).expect("it leads a shard");
+        Story { rig, table, others, id }
+    }
+
+    /// The same, and no map can change.
+    pub fn under_one_map() -> Story {
+        let mut story = Story::new();
+        story.rig.cut_off_from_store = (1..=NODES).collect();
+        story
+    }
+
+    /// Their threads stand still, while their agents serve. All the others run.
+    pub fn let_lag(&mut self, nodes: &[u16]) {
+        self.rig.hosts.iter_mut().for_each(|(number, host)| host.is_stuck = nodes.contains(number));
+    }
+
+    fn let_the_primary_lag(&mut self) {
+        self.let_lag(&[self.others[0]]);
+    }
+
+    pub fn is_done_within(&mut self, milliseconds: u64) -> bool {
+        (0..milliseconds).any(|_| {
+            self.rig.run(1);
+            self.rig.client.has_done()
+        })
+    }
+
+    #[track_caller]
+    pub fn add_promptly(&mut self) {
+        self.rig.begin_adding(self.table, 0..RECORDS);
+        assert!(self.is_done_within(PROMPT_MS), "the update waits");
+        self.rig.await_commit();
+    }
+
+    /// Keeps one update under way for so long, and returns how many have committed, and the longest that one has taken.
+    fn keep_adding(&mut self, milliseconds: u64) -> (u64, u64) {
+        let (end_ms, mut count, mut longest_ms) = (self.rig.now_ms + milliseconds, 0, 0);
+        while self.rig.now_ms < end_ms {
+            let began_ms = self.rig.now_ms;
+            self.rig.add(self.table);
+            (count, longest_ms) = (count + 1, longest_ms.max(self.rig.now_ms - began_ms));
+        }
+        (count, longest_ms)
+    }
+
+    pub fn applied(&self, node: u16) -> u64 {
+        self.rig.hosts[&node]
+            .memory
+            .registry()
+            .region(CONTROL)
+            .expect("it is a member")
+            .load(control::APPLIED)
+    }
+
+    /// A step on a plain word of the record.
+    fn step(&self, action: Action, operand: u64) -> Step {
+        Step { place: self.table.place(self.id), operand, span: Span::new(8, 8), action }
+    }
+
+    /// One word of the record, as its primary has it.
+    fn word_on_primary(&self, word: usize) -> u64 {
+        let registry = self.rig.hosts[&self.others[0]].memory.registry();
+        let table = registry.region(layout::table_region(self.table.table)).expect("it has the table");
+        table.load(self.table.place(self.id).offset() + 8 * slot::position(word) as u64)
+    }
+
+    fn submit(&mut self, client: fn(&mut Rig) -> &mut ClientEngine, steps: &[Step]) {
+        let now = self.rig.now();
+        client(&mut self.rig).update(TOKEN, now..Time::MAX, steps);
+    }
+
+    #[track_caller]
+    fn await_commit_of(&mut self, client: fn(&mut Rig) -> &mut ClientEngine) {
+        self.rig.run_until(FAILOVER_MS, |rig| client(rig).has_done());
+        let done = client(&mut self.rig).next_done();
+        assert!(matches!(done, Some(Done::Update(_, Ok(Outcome::Committed)))), "it ended as {done:?}");
+    }
+}
+
+fn first(rig: &mut Rig) -> &mut ClientEngine {
+    &mut rig.client
+}
+
+#[test]
+fn members_that_stand_still_in_turn_hold_up_no_update_and_cause_no_new_map() {
+    let (mut story, mut added) = (Story::new(), 1);
+    let sequencer = story.rig.witnesses()[0];
+    for node in (1..=NODES).filter(|&node| node != sequencer).flat_map(|node| [node; 2]) {
+        story.let_lag(&[node]);
+        let (count, longest_ms) = story.keep_adding(300);
+        assert!(longest_ms <= PROMPT_MS, "an update has waited {longest_ms} ms for node {node}");
+        added += count;
+        story.rig.assert_reads(story.table, added);
+        story.let_lag(&[]);
+        story.rig.run(100);
+    }
+    assert_eq!(story.rig.maps.len(), 1);
+}
+
+#[test]
+fn a_writers_places_last_until_a_member_that_lags_is_set_aside_after_a_second() {
+    let mut story = Story::new();
+    let laggard = story.others[0];
+    // It answers every probe at once.
+    story.rig.hold(move |it| it.to == laggard && matches!(it.request(), Some(Request::Apply(_))));
+    let (count, longest_ms) = story.keep_adding(950);
+    assert!(longest_ms <= 2 * PROMPT_MS, "an update has waited {longest_ms} ms");
+    assert_eq!(story.rig.maps.len(), 1);
+    story.rig.run_until(400, |rig| rig.cause(laggard) == Some(Cause::Late));
+    story.rig.release();
+    story.rig.run_until_calm();
+    story.rig.assert_reads(story.table, 1 + count);
+    assert_eq!(story.word_on_primary(0), 1 + count);
+}
+
+#[test]
+fn a_writer_that_has_been_idle_need_not_join_again() {
+    let mut story = Story::new();
+    story.rig.run(10_000);
+    story.let_the_primary_lag();
+    story.add_promptly();
+}
+
+#[test]
+fn a_writer_that_stays_idle_lets_its_session_end() {
+    let mut story = Story::new();
+    let sequencer = story.rig.witnesses()[0];
+    story.rig.run_until(70_000, |rig| rig.activity(sequencer).writers == Some(0));
+}
+
+fn a_new_table_waits_for_every_member() {
+    let mut story = Story::under_one_map();
+    // The sequencer first asks each member whether it has the addresses for it.
+    let laggard = story.others[0];
+    story.rig.hold(move |it| it.to == laggard && matches!(it.request(), Some(Request::Apply(_))));
+    story.rig.begin_creating(1);
+    assert!(!story.is_done_within(300));
+    story.rig.release();
+    assert!(matches!(story.rig.await_response(), Response::Described(it) if it.tables.len() == 2));
+}
+
+fn no_cut_closes_while_every_replica_of_a_shard_lags() {
+    let mut story = Story::under_one_map();
+    let witnesses = story.rig.witnesses();
+    let leave_a_quorum = |replicas: &Vec<u16>| {
+        !replicas.contains(&witnesses[0]) && replicas.iter().any(|it| !witnesses.contains(it))
+    };
+    let replicas = (0..RECORDS).map(|id| holders(&story.rig, story.table, id)).find(leave_a_quorum).unwrap();
+    story.let_lag(&replicas);
+    story.rig.begin_adding(story.table, 0..RECORDS);
+    assert!(!story.is_done_within(300));
+    story.let_lag(&replicas[1..]);
+    assert!(story.is_done_within(PROMPT_MS));
+}
+
+fn no_cut_closes_while_more_than_a_third_lag() {
+    let mut story = Story::under_one_map();
+    // With one shard, all the replicas are witnesses.
+    let mut map = farline_protocol::map::Map::clone(story.rig.map());
+    map.shards.truncate(1);
+    story.rig = Rig::begin(map, Settings::default());
+    story.rig.cut_off_from_store = (1..=NODES).collect();
+    story.table = story.rig.create(RECORDS);
+    story.rig.add(story.table);
+    let others = story.others.clone();
+    story.let_lag(&others);
+    story.rig.begin_adding(story.table, 0..RECORDS);
+    assert!(!story.is_done_within(300));
+    story.let_lag(&others[1..]);
+    assert!(story.is_done_within(PROMPT_MS));
+}
+
+/// The primary still has the lock of the first update, and the record as it was before that.
+fn a_primary_that_lags_is_no_ground_for_a_refusal() {
+    let mut story = Story::under_one_map();
+    story.let_the_primary_lag();
+    let set = |story: &Story, value| story.step(Action::Plain(Change::Set), value);
+    story.submit(first, &[set(&story, 5)]);
+    story.await_commit_of(first);
+    story.submit(
+        first,
+        &[story.step(Action::Test(Comparison::Equal, Collation::Unsigned), 5), set(&story, 6)],
+    );
+    story.rig.run(300);
+    story.let_lag(&[]);
+    story.await_commit_of(first);
+}
+
+fn a_writer_overwrites_nothing_that_a_member_has_yet_to_apply() {
+    let (mut story, mut added) = (Story::under_one_map(), 1);
+    story.let_the_primary_lag();
+    story.rig.begin_adding(story.table, 0..RECORDS);
+    while story.is_done_within(100) {
+        story.rig.await_commit();
+        story.rig.begin_adding(story.table, 0..RECORDS);
+        added += 1;
+        assert!(added < 300, "it never runs out of places");
+    }
+    story.let_lag(&[]);
+    story.rig.await_commit();
+    // It applies one cut in each turn.
+    story.rig.run(added);
+    assert_eq!(story.word_on_primary(0), added + 1);
+}
+
+/// Whoever took the lock over would decide on a record that lacks the evicted writer's update.
+fn the_lock_of_an_evicted_writer_stands_until_its_primary_has_caught_up() {
+    let mut story = Story::under_one_map();
+    let add = story.step(Action::Plain(Change::AddInteger), 1);
+    story.submit(Rig::neighbour, &[add]);
+    story.await_commit_of(Rig::neighbour);
+    story.rig.run(PROMPT_MS);
+    story.let_the_primary_lag();
+    story.submit(first, &[add]);
+    story.await_commit_of(first);
+    let (cluster, previous) = (story.rig.map().cluster, Some(Incarnation(1)));
+    let sequencer = story.rig.witnesses()[0];
+    story.rig.send_stray(sequencer, Request::Command(Command::Join { cluster, previous, forget: None }));
+    story.rig.run(PROMPT_MS);
+    story.submit(Rig::neighbour, &[add]);
+    story.rig.run(300);
+    story.let_lag(&[]);
+    story.await_commit_of(Rig::neighbour);
+    story.rig.run(PROMPT_MS);
+    assert_eq!(story.word_on_primary(1), 3);
+}
+
+fn a_writer_has_joined_and_a_state_is_pinned_only_on_every_member() {
+    let mut story = Story::under_one_map();
+    let join = Command::Join { cluster: story.rig.map().cluster, previous: None, forget: None };
+    for command in [join, Command::Pin(Pin::ALL)] {
+        story.let_the_primary_lag();
+        story.rig.begin_asking(None, &Request::Command(command));
+        assert!(!story.is_done_within(100));
+        // Updates do not wait with it.
+        story.add_promptly();
+        story.let_lag(&[]);
+        assert!(matches!(story.rig.await_response(), Response::Joined { .. } | Response::Pinned(_)));
+    }
+}
