@@ -1,6 +1,6 @@
 //! The failure detector: observations in, verdicts out.
 //!
-//! The three witnesses probe, each of them every member and applicant. The sequencer also times the cuts.
+//! The witnesses probe, each of them every member and applicant. The sequencer also times the cuts.
 //! This file probes, and keeps what has been `observed` of each node. `judging` gives the verdicts, by the clock of `rounds`
 //! if the monitor is overloaded. `links` finds the links that are down, `distance` the machines that are far from all others,
 //! and `pace` times the members that trail.
