@@ -228,7 +228,7 @@ fn a_member_that_cannot_apply_the_tail_gets_it_from_the_log() {
     let mut story = calm(9, RECORDS).lag();
     let laggard = story.laggard;
     let inboxes = Arc::clone(story.rig.hosts[&laggard].memory.registry().region(INBOXES).unwrap());
-    inboxes.write(layout::cell_offset(WriterId(1), BatchNumber(3)), &[0; 8]);
+    inboxes.write(layout::Row::Usual.cell_offset(WriterId(1), BatchNumber(3)), &[0; 8]);
     story.call_for_a_map();
     story.rig.run_until(FAILOVER_MS, |rig| rig.maps.len() > 1);
     assert_eq!(story.count_on(laggard), 2);
