@@ -48,6 +48,8 @@ pub struct Watch {
     pub updates_on_spares: u64,
     /// How many changes have been acknowledged before three machines had them in a whole record.
     pub unsettled_changes: u64,
+    /// The nodes that were alive at a salvage, and needed a post whose three copies had all crashed.
+    pub stranded: BTreeSet<ProcessId>,
     /// Whether links have failed since it was last settled, which may get a healthy node dropped.
     pub links_failed: bool,
     /// The latest map, by its place among all, in or after which an update is known to have committed.

@@ -69,12 +69,7 @@ impl World {
             };
             let active = map.witnesses().iter().copied().chain(map.active());
             let mut monitors = active.chain(map.indexes().filter(has_every_cut));
-            // E14: without three witnesses, all the active members that are left may have lagged.
-            let may_all_lag = map.lagging_max() > 0
-                && map.are_a_quorum(|witness| self.is_dead(&map, witness))
-                && map.active().filter(|&member| !self.is_dead(&map, member)).count() <= map.lagging_max();
-            let Some(coordinator) = monitors.find(|&member| !self.is_dead(&map, member) && !may_all_lag)
-            else {
+            let Some(coordinator) = monitors.find(|&member| !self.is_dead(&map, member)) else {
                 // Nobody knows the last cut, so a salvage is refused, and only a restore is left.
                 return self.audit_losses(|_| true).map(|()| false);
             };
@@ -86,11 +81,36 @@ impl World {
             let coordinator = &map.members[coordinator.index()];
             let order =
                 Request::Salvage { node: coordinator.id, epoch: map.epoch, given_up, spared: Vec::new() };
+            let (stranded, may_all_have_lagged) =
+                (Vec::from_iter(self.stranded_nodes()), self.may_all_have_lagged(&map));
+            self.watch.stranded.extend(stranded);
             self.insist(coordinator.address, &order, next_look)?;
+            if may_all_have_lagged {
+                return self.require_refusal(&map, next_look).map(|()| false);
+            }
             self.stage.diary.count("operator: orders a salvage");
         }
         let crashed = &self.watch.crashed_since_whole;
         Err(format!("the cluster is stuck for good, and {crashed:?} have crashed since no shard was short"))
+    }
+
+    /// E14: whether three witnesses have crashed, and no more active members are left than may lag.
+    fn may_all_have_lagged(&self, map: &Map) -> bool {
+        let alive = map.active().filter(|&member| !self.is_dead(map, member));
+        self.goes_round(map)
+            && map.witnesses().iter().filter(|&&witness| self.is_dead(map, witness)).count() >= COPIES
+            && alive.count() <= map.machines_of(map.active()) / 3
+    }
+
+    /// Such a salvage cannot know its cut, so no map may come of it.
+    fn require_refusal(&mut self, map: &Map, until: Time) -> Result<(), Violation> {
+        self.stage.diary.count("operator: has only members left that may have lagged");
+        let has_gone_on =
+            |world: &mut World| world.config_store.holds.map().is_some_and(|it| it.epoch > map.epoch);
+        if self.run_until(until.saturating_sub(self.stage.now), has_gone_on)? {
+            return Err("a salvage has gone on, though all that are left may have lagged".into());
+        }
+        Ok(())
     }
 
     /// A node drops an order that comes while it reads the configuration store. So this repeats the order, as the
@@ -126,9 +146,12 @@ impl World {
     /// A record of an acknowledged update may be lost only if, after the update was sent, three machines crashed that
     /// held its shard from then on. A complete replica that trailed or had just been copied counts only if it had
     /// replayed that very update, and so had taken the spare's place.
+    ///
+    /// Where the cluster went round its slow machines, it may have done so for a holder that had crashed already. And a holder
+    /// counts as one that crashed if the three partners did that had one of its posts (E14).
     fn audit_losses(&self, is_lost: impl Fn(Place) -> bool) -> Result<(), Violation> {
         for Operation { request, started, ending, .. } in self.history.operations() {
-            let (farline_history::Request::Update { additions, .. }, Some((_, Reply::Committed))) =
+            let (farline_history::Request::Update { additions, .. }, Some((ended, Reply::Committed))) =
                 (request, ending)
             else {
                 continue;
@@ -150,8 +173,21 @@ impl World {
                             || (follows && self.has_in_table(host.id, cell, bit))
                     })
                 };
-                let dead = self.dead_hosts.iter().filter(|(died, host)| died >= started && has_held(host));
-                let machines: BTreeSet<_> = dead.map(|(_, host)| self.stage[host.id].machine).collect();
+                let was_gone_round = |host: &Host| {
+                    self.maps[first..].iter().take_while(|(opened, _)| opened <= ended).any(|(_, map)| {
+                        let holders = &map.placement(place.shard()).holders;
+                        self.goes_round(map)
+                            && map.index_of(host.member.id).is_some_and(|it| holders.contains(&it))
+                    })
+                };
+                let dead = self
+                    .dead_hosts
+                    .iter()
+                    .filter(|(died, host)| (died >= started && has_held(host)) || was_gone_round(host));
+                let stranded =
+                    self.all_hosts().filter(|host| self.watch.stranded.contains(&host.id) && has_held(host));
+                let failed = dead.map(|(_, host)| host).chain(stranded);
+                let machines: BTreeSet<_> = failed.map(|host| self.stage[host.id].machine).collect();
                 if machines.len() < COPIES {
                     return Err(format!(
                         "{place:?} is lost, though an update of it that was sent at {started:?} was acknowledged, and \

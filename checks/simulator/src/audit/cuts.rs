@@ -7,7 +7,7 @@ use crate::stage::ProcessId;
 use crate::world::World;
 use farline_protocol::Time;
 use farline_protocol::map::{COPIES, Map};
-use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, WriterId};
+use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, NodeId, WriterId};
 use farline_protocol::model::metadata::{Cut, Metadata};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,6 +48,23 @@ impl Cuts {
     }
 }
 
+/// Whether a member has yet to apply a cut of its epoch, and is short of posts for that even with those that it `can_fetch`.
+fn lacks_posts(
+    Host { node, member, .. }: &Host,
+    made: &Made,
+    can_fetch: impl Fn(BatchId, NodeId) -> bool,
+) -> bool {
+    let is_behind = node.metadata().is_some_and(|applied| applied.cut < made.cut.number);
+    let index =
+        node.map().filter(|map| map.epoch == made.epoch && is_behind).and_then(|map| map.index_of(member.id));
+    index.is_some_and(|index| {
+        let (wanted, batches) = (made.cut.posts.of(index) as usize, made.batches.iter().copied());
+        let (own, missing): (Vec<_>, Vec<_>) = batches.partition(|&batch| node.post(batch).is_some());
+        own.len() < wanted
+            && own.len() + missing.iter().filter(|&&it| can_fetch(it, member.id)).count() < wanted
+    })
+}
+
 impl World {
     /// Whether members may lag under a map. The map's own word for that is not taken.
     pub fn goes_round(&self, map: &Map) -> bool {
@@ -72,7 +89,8 @@ impl World {
         self.all_hosts().filter(keeps)
     }
 
-    /// To be called after each turn of a node. Nobody applies a cut before three machines have it.
+    /// To be called after each turn of a node. Nobody applies a cut before three machines have it, and each member
+    /// has every post of it, or could fetch that from three others.
     pub fn audit_cuts(&mut self, id: ProcessId) -> Result<(), Violation> {
         let Host { node, member, .. } = &self.hosts[&id];
         let Some((map, applied)) = node.map().zip(node.metadata()).filter(|_| self.plan.goes_round) else {
@@ -94,6 +112,27 @@ impl World {
         if machines.len() < COPIES {
             return Err(format!("{id:?} applied cut {} when only {machines:?} had it", applied.cut));
         }
-        Ok(())
+        // A node whose posts vanish has failed, and counts as one that had them and has crashed.
+        let has_failed = |host: &Host| self.network.has_lost_posts(host.id, Time::ZERO);
+        let is_backed = |batch, member| {
+            let partners =
+                self.all_hosts().filter(|it| it.node.copy_of_post(batch, member).is_some() || has_failed(it));
+            BTreeSet::from_iter(partners.map(|host| self.stage[host.id].machine)).len() >= COPIES
+        };
+        match self.all_hosts().find(|host| !has_failed(host) && lacks_posts(host, made, is_backed)) {
+            Some(host) => Err(format!(
+                "{id:?} applied cut {} when {:?} lacked a post that too few had",
+                applied.cut, host.id
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// The nodes that are alive and can never apply some cut, since all who had one of its posts for them have crashed.
+    pub fn stranded_nodes(&self) -> impl Iterator<Item = ProcessId> {
+        let is_left =
+            |batch, member| self.hosts.values().any(|it| it.node.copy_of_post(batch, member).is_some());
+        let stranded = move |host: &&Host| self.cuts.made.iter().any(|made| lacks_posts(host, made, is_left));
+        self.hosts.values().filter(stranded).map(|host| host.id)
     }
 }

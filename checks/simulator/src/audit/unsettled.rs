@@ -158,17 +158,27 @@ impl World {
     fn copies(&self, &Unsettled { addition, origin }: &Unsettled) -> Copies {
         let made =
             origin.map(|(cut, _)| &self.cuts.made[cut]).filter(|it| self.map_after(it.epoch).is_none());
+        // What has been copied for a new map counts, but is watched until its node has made that its own.
+        let has_copied = |host: &Host| {
+            let slot = host.node.copied_image(addition.place);
+            slot.is_some_and(|it| {
+                self.is_in(addition, &replayed(addition.place, |slot| slot.copy_from_slice(&it)))
+            })
+        };
         let backed = |partner: &Host| {
             let holders =
                 origin.into_iter().flat_map(|(_, batch)| self.backed_holders(partner, batch, addition));
             Vec::from_iter(holders.map(|holder| (self.stage[partner.id].machine, holder)))
         };
         Copies {
-            whole: self.whole_copies(addition),
+            whole: &self.whole_copies(addition) | &self.machines(has_copied),
             posted: self
                 .machines(|host| origin.is_some_and(|(_, batch)| self.is_posted(host, batch, addition))),
             backed: self.all_hosts().flat_map(backed).collect(),
-            logged: self.machines(|host| self.gives(host, addition, Node::replay_logged)),
+            logged: self.machines(|host| {
+                self.gives(host, addition, Node::replay_logged)
+                    || self.gives(host, addition, Node::replay_copied)
+            }),
             cut: made.map(|it| self.keepers_of(it).map(|host| self.stage[host.id].machine).collect()),
         }
     }
@@ -190,7 +200,9 @@ impl World {
     }
 
     fn is_posted(&self, host: &Host, batch: BatchId, addition: Addition) -> bool {
-        self.gives(host, addition, |node, place, slot| node.replay_posted(batch, place, slot))
+        self.gives(host, addition, |node, place, slot| {
+            node.post(batch).iter().for_each(|it| it.replay(place, slot))
+        })
     }
 
     /// The holders for which a partner has a whole copy of the post, in a batch that makes the change.
@@ -199,7 +211,7 @@ impl World {
         let holders = map.placement(addition.place.shard()).holders.iter().map(|it| &map.members[it.index()]);
         let is_backed = |holder: &&Member| {
             self.gives(partner, addition, |node, place, slot| {
-                node.replay_backed(batch, holder.id, place, slot)
+                node.copy_of_post(batch, holder.id).iter().for_each(|it| it.replay(place, slot))
             })
         };
         holders.filter(is_backed).map(|holder| machine_of(holder.address)).collect()

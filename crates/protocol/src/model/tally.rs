@@ -11,7 +11,7 @@ pub struct Tally(Vec<(MemberIndex, i32)>);
 
 impl Tally {
     /// The count for one member.
-    pub(crate) fn of(&self, member: MemberIndex) -> i64 {
+    pub fn of(&self, member: MemberIndex) -> i64 {
         self.0.iter().take_while(|&&(from, _)| from <= member).map(|&(_, step)| i64::from(step)).sum()
     }
 

@@ -6,7 +6,24 @@ use crate::model::ids::{BatchNumber, Incarnation, NodeId, WriterId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::model::rescued::Rescued;
 use crate::model::table::Place;
-use crate::wire::inbox::Session;
+use crate::wire::edits::apply;
+use crate::wire::inbox::{Session, groups};
+
+/// One member's entries of one batch.
+#[derive(Debug)]
+pub struct Post(Vec<u8>);
+
+impl Post {
+    /// Applies to `slot` its edits of `place`.
+    pub fn replay(&self, place: Place, slot: &mut [u64]) {
+        let bytes = &self.0;
+        for group in groups(bytes, 0..bytes.len()).filter(|it| it.has_edits() && it.table == place.table) {
+            for entry in group.entries(bytes).filter(|entry| entry.offset == place.offset) {
+                apply(group.pattern(bytes).edits(place.record_words()), bytes, entry.operands, slot);
+            }
+        }
+    }
+}
 
 impl Node {
     /// What the cuts that it has applied add up to.
@@ -24,25 +41,31 @@ impl Node {
         self.replica.replay_logged(place, slot);
     }
 
-    /// Applies to `slot` the edits of `place` in its own post of a batch, if that is whole or has been fetched.
-    pub fn replay_posted(
-        &self,
-        (writer_id, incarnation, batch): (WriterId, Incarnation, BatchNumber),
-        place: Place,
-        slot: &mut [u64],
-    ) {
-        self.replica.replay_posted(Session { writer_id, incarnation }, batch, place, slot);
+    /// The same for the chunks that it has copied for a map which it has yet to learn of.
+    pub fn replay_copied(&self, place: Place, slot: &mut [u64]) {
+        self.replica.replay_copied(place, slot);
     }
 
-    /// The same for the copy that it keeps of another `holder`'s post, as a partner.
-    pub fn replay_backed(
+    /// The image of the slot at `place` that it has copied with those.
+    pub fn copied_image(&self, place: Place) -> Option<Vec<u64>> {
+        self.replica.copied_image(place)
+    }
+
+    /// Its own post of a batch, if that is whole or has been fetched.
+    pub fn post(
         &self,
         (writer_id, incarnation, batch): (WriterId, Incarnation, BatchNumber),
-        holder: NodeId,
-        place: Place,
-        slot: &mut [u64],
-    ) {
-        self.replica.replay_backed((Session { writer_id, incarnation }, batch), holder, place, slot);
+    ) -> Option<Post> {
+        self.replica.post(Session { writer_id, incarnation }, batch).map(Post)
+    }
+
+    /// The copy that it keeps as a partner of another member's post, if that is whole.
+    pub fn copy_of_post(
+        &self,
+        (writer_id, incarnation, batch): (WriterId, Incarnation, BatchNumber),
+        of: NodeId,
+    ) -> Option<Post> {
+        self.replica.copy_of_post(Session { writer_id, incarnation }, batch, of).map(Post)
     }
 
     /// Its image of the slot at `place`, if it has one.

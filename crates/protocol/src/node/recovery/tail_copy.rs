@@ -246,6 +246,11 @@ impl TailCopies {
         }
     }
 
+    /// What it has copied of a shard, for those who audit it.
+    pub fn of_shard(&self, shard: ShardId) -> Option<(&[Chunk], &[Image])> {
+        self.whole.get(&shard).map(|it| (&it.chunks[..], it.images.as_deref().unwrap_or_default()))
+    }
+
     /// E7: makes the copies a part of the `log` and the `images`, unless the `endings` show that their cuts did not all happen.
     /// A member that has a map without that ending was not counted on.
     pub fn keep(self, endings: &[Ending], tables: &Tables, log: &mut Log, images: &mut Images) {

@@ -5,9 +5,9 @@ use crate::model::ids::{BatchNumber, NodeId};
 use crate::model::metadata::Cut;
 use crate::model::table::Place;
 use crate::node::applier::Applier;
-use crate::wire::edits::{apply, apply_runs};
-use crate::wire::inbox::{Copy, Posted, Session, groups};
-use crate::wire::log::Entry;
+use crate::wire::edits::apply_runs;
+use crate::wire::inbox::{Copy, Posted, Session};
+use crate::wire::log::{Chunk, Entry};
 use zerocopy::IntoBytes;
 
 impl Replica {
@@ -16,48 +16,42 @@ impl Replica {
     }
 
     pub fn replay_logged(&self, place: Place, slot: &mut [u64]) {
-        for chunk in self.membership.iter().flat_map(|membership| membership.log.chunks(place.shard)) {
-            for Entry { table, offset, edits, .. } in chunk.entries() {
-                if (table, offset) == (place.table, place.offset) {
-                    apply_runs(&chunk.bytes, edits, place.record_words(), slot);
-                }
-            }
-        }
+        replay_chunks(self.membership.iter().flat_map(|it| it.log.chunks(place.shard)), place, slot);
     }
 
-    pub fn replay_posted(&self, writer: Session, batch: BatchNumber, place: Place, slot: &mut [u64]) {
-        let Some(Applier { inboxes, fetched, .. }) = self.membership.as_ref().map(|it| &it.applier) else {
-            return;
-        };
-        let mut words = Vec::new();
+    pub fn replay_copied(&self, place: Place, slot: &mut [u64]) {
+        let copied = self.tail_copies.iter().filter_map(|it| it.of_shard(place.shard));
+        replay_chunks(copied.flat_map(|(chunks, _)| chunks), place, slot);
+    }
+
+    pub fn copied_image(&self, place: Place) -> Option<Vec<u64>> {
+        let (_, images) = self.tail_copies.as_ref()?.of_shard(place.shard)?;
+        let image = images.iter().find(|it| (it.at.table, it.at.offset) == (place.table, place.offset))?;
+        Some(image.slot.clone())
+    }
+
+    pub fn post(&self, writer: Session, batch: BatchNumber) -> Option<Vec<u8>> {
+        let (Applier { inboxes, fetched, .. }, mut words) = (&self.membership.as_ref()?.applier, Vec::new());
         match Posted::find(inboxes, writer, batch).and_then(|it| it.copy_if_whole(inboxes, &mut words)) {
-            Some(entries) => replay_entries(&words.as_bytes()[entries], place, slot),
-            None => replay_entries(fetched.get(writer.incarnation, batch).unwrap_or_default(), place, slot),
+            Some(entries) => Some(words.as_bytes()[entries].to_vec()),
+            None => fetched.get(writer.incarnation, batch).map(<[u8]>::to_vec),
         }
     }
 
-    pub fn replay_backed(
-        &self,
-        (writer, batch): (Session, BatchNumber),
-        holder: NodeId,
-        place: Place,
-        slot: &mut [u64],
-    ) {
-        let Some(Membership { role, applier, .. }) = &self.membership else { return };
-        let holder = role.map.index_of(holder).filter(|&holder| holder != role.me);
-        let copy = Copy::all(&applier.inboxes, writer, batch).find(|copy| Some(copy.member) == holder);
-        replay_entries(
-            &copy.and_then(|copy| copy.entries(&applier.inboxes)).unwrap_or_default(),
-            place,
-            slot,
-        );
+    pub fn copy_of_post(&self, writer: Session, batch: BatchNumber, of: NodeId) -> Option<Vec<u8>> {
+        let Membership { role, applier, .. } = self.membership.as_ref()?;
+        let member = role.map.index_of(of).filter(|&member| member != role.me)?;
+        let copy = Copy::all(&applier.inboxes, writer, batch).find(|copy| copy.member == member)?;
+        copy.entries(&applier.inboxes)
     }
 }
 
-fn replay_entries(bytes: &[u8], place: Place, slot: &mut [u64]) {
-    for group in groups(bytes, 0..bytes.len()).filter(|it| it.has_edits() && it.table == place.table) {
-        for entry in group.entries(bytes).filter(|entry| entry.offset == place.offset) {
-            apply(group.pattern(bytes).edits(place.record_words()), bytes, entry.operands, slot);
+fn replay_chunks<'a>(chunks: impl Iterator<Item = &'a Chunk>, place: Place, slot: &mut [u64]) {
+    for chunk in chunks {
+        for Entry { table, offset, edits, .. } in chunk.entries() {
+            if (table, offset) == (place.table, place.offset) {
+                apply_runs(&chunk.bytes, edits, place.record_words(), slot);
+            }
         }
     }
 }
