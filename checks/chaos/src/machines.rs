@@ -110,6 +110,7 @@ impl Machines {
                 listen: Some(gate.inside),
                 advertise: Some(gate.outside),
                 source: Some(network.address_of(index)),
+                redo: None,
             };
         } else if at_same_address {
             site.listen = machine.address;

@@ -22,6 +22,8 @@ mod changes;
 mod checkpoint;
 mod checksum;
 mod damaged;
+#[cfg(feature = "local")]
+mod disks;
 mod drain;
 mod etcd;
 mod jobs;
@@ -45,6 +47,8 @@ pub use admittance::mismatch_of_tls;
 pub use catalogue::{Catalogue, Listed, checkpoints};
 pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
 pub use checksum::verify_perhaps_old;
+#[cfg(feature = "local")]
+pub use disks::{DiskVerification, VerifiedDisk, verify_disks, verify_disks_alone};
 pub use etcd::{active_nodes, await_handover, is_draining, nodes_known_here};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use farline_protocol::model::damaged::is_copy as is_damaged_copy;
@@ -124,6 +128,6 @@ impl Admin for Client {
     }
 
     fn verify(&mut self, mut observe: impl FnMut(Progress)) -> Result<Verification> {
-        schedule::holding(self, &mut observe, |client, observe| scan::verify(client, observe))
+        schedule::holding(self, &mut observe, scan::compare).map(|scanned| scanned.verification())
     }
 }

@@ -27,15 +27,16 @@ struct Share {
 pub(crate) struct Scanned {
     pub state: StateId,
     shares: BTreeMap<SocketAddr, Share>,
-    description: ClientMetadata,
+    pub description: ClientMetadata,
 }
 
 /// The active members that had no room to save their parts.
 pub(crate) type Shortfalls = BTreeMap<SocketAddr, Shortfall>;
 
-pub(crate) fn verify(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Result<Verification> {
+/// A scan that saves nothing.
+pub(crate) fn compare(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Result<Scanned> {
     let scanned = scan(client, false, None, observe)?;
-    Ok(scanned.map_err(|_| Error::Failed("a node has tried to save a comparison".into()))?.verification())
+    scanned.map_err(|_| Error::Failed("a node has tried to save a comparison".into()))
 }
 
 /// Fails unless every shard has been scanned, or if replicas that were saved differ. The state ranks `after` that
@@ -210,11 +211,15 @@ impl Scanned {
         sums.into_iter().map(difference).collect()
     }
 
+    /// Those of every replica.
+    pub fn digests(&self) -> impl Iterator<Item = &Digest> {
+        self.shares.values().flat_map(|share| &share.digests)
+    }
+
     pub fn verification(&self) -> Verification {
-        let digests = self.shares.values().flat_map(|share| &share.digests);
         Verification {
             cut: self.state.cut.0,
-            tables: digests.map(|digest| digest.table).collect::<BTreeSet<_>>().len(),
+            tables: self.digests().map(|digest| digest.table).collect::<BTreeSet<_>>().len(),
             shards: self.description.map.shards.len(),
             short_shards: self.short_shards(|_| true),
             absent: self.absent(),

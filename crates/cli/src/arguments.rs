@@ -94,6 +94,18 @@ pub struct Tuning {
     #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true, action = clap::ArgAction::Set)]
     #[arg(default_value_t = false, default_missing_value = "true", hide_possible_values = true)]
     pub wait_for_all: bool,
+    // It puts every update on three disks a moment after it is acknowledged, which is what a recovery from a power cut
+    // will start from. It is off and hidden because nothing comes back from the log yet, so it only costs processor time
+    // and disk (journal/redo-log.md). Give it to test or to measure the log, and check that with `verify --disks`.
+    /// Keep a redo log in this directory. `up` gives each node a directory within it
+    #[arg(long, value_name = "DIRECTORY", hide = true, value_parser = parse_full_path)]
+    pub redo: Option<PathBuf>,
+}
+
+/// `start` remembers its options, and may be run from elsewhere the next time.
+fn parse_full_path(text: &str) -> Result<PathBuf> {
+    anyhow::ensure!(text.starts_with('/'), "give the full path, which begins with /");
+    Ok(text.into())
 }
 
 /// Zero stands for never.

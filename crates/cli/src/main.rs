@@ -88,7 +88,7 @@ enum Command {
     /// Keep the records after the configuration store went back or was emptied, if `status` asks for it
     Repair(repair::Arguments),
     /// Compare all replicas at one committed state
-    Verify(arguments::Reporting),
+    Verify(verify::Arguments),
     /// Move a node's shards to the others, and wait until it has left
     Drain(drain::Arguments),
     /// Find the communities of a graph, on a temporary cluster unless one is named

@@ -147,6 +147,7 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
         agent_threads: settings.agent_threads.map(usize::from),
         disorder: settings.tuning.disorder,
         data: arguments.data,
+        redo: settings.tuning.redo,
         scheduling: Some(scheduling).filter(|it| !it.interval.is_zero()),
         metrics: settings.metrics,
     })

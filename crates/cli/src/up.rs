@@ -1,7 +1,7 @@
 //! `farline up`: starts a cluster of separate processes on this machine, and leaves it running.
 
 use anyhow::Result;
-use farline_admin::local::{ClusterDirectory, LocalCluster, Plan};
+use farline_admin::local::{ClusterDirectory, LocalCluster, Plan, Site};
 use farline_workers::println;
 
 use crate::arguments::{Tuning, parse_bytes};
@@ -25,7 +25,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { cluster, nodes, memory, tuning } = arguments;
-    let Tuning { history, log, disorder, checkpoint_every, wait_for_all } = tuning;
+    let Tuning { history, log, disorder, checkpoint_every, wait_for_all, redo } = tuning;
     let plan = Plan {
         nodes,
         disorder,
@@ -36,7 +36,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         waits_for_all: wait_for_all,
         ..Plan::default()
     };
-    let cluster = LocalCluster::start(&this_program()?, cluster.directory()?, plan)?;
+    let site =
+        |node| Site { redo: redo.as_ref().map(|it| it.join(format!("node-{node}"))), ..Site::default() };
+    let cluster = LocalCluster::start_at(&this_program()?, cluster.directory()?, plan, site)?;
     println!("{nodes} nodes are serving at {0}; `farline down --cluster {0}` stops them", cluster.name());
     if !ClusterDirectory::new(cluster.name().as_ref()).checkpoints()?.is_empty()
         && !farline_admin::has_nothing_to_restore(&cluster.name().parse()?)

@@ -8,6 +8,7 @@ use crate::lookout::Lookout;
 use crate::map_note::MapNote;
 use crate::metrics::Metrics;
 use crate::prefaulter::Prefaulter;
+use crate::redo::RedoLog;
 use crate::termination::Termination;
 use crate::thread_pool::Threads;
 use crate::trailing_log::TrailingLog;
@@ -19,6 +20,7 @@ use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::model::limits::MEMBERS_MAX;
 use farline_protocol::node::{Effect, Knocks, Node, RpcId, Settings};
+use farline_protocol::redo::{Sizes, Writer};
 use farline_protocol::wire::message::{self, Report, Response};
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{
@@ -67,6 +69,8 @@ pub struct Options {
     pub disorder: Disorder,
     /// Where it keeps its part of checkpoints. Without one, the cluster can take none.
     pub data: Option<PathBuf>,
+    /// Where it keeps its redo log, if it keeps one.
+    pub redo: Option<PathBuf>,
     /// The checkpoints that it takes unasked, while it is the sequencer.
     pub scheduling: Option<Scheduling>,
     /// Where it serves `/metrics` and `/health`, if anywhere.
@@ -100,6 +104,11 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let id = NodeId(getrandom::u64().map_err(anyhow::Error::msg)?);
     let checkpoint_store =
         CheckpointStore::new(cluster.clone(), id, options.data.as_deref(), options.scheduling)?;
+    let waker = Waker::new()?;
+    settings.redo = options.redo.is_some().then(Sizes::default);
+    let start_log =
+        |(path, sizes)| RedoLog::start(path, options.data.as_deref(), Writer::new(sizes), waker.clone());
+    let redo_log = options.redo.as_deref().zip(settings.redo).map(start_log).transpose()?;
     let listener = predecessor::listen(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
     let address = options.advertise.unwrap_or(listener.local_addr()?);
@@ -126,7 +135,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     tracing::info!(%address, machine = me.machine, memory_mib = me.memory_bytes >> 20, "starting");
 
     machine::allow_many_links();
-    let (memory, waker) = (Memory::default(), Waker::new()?);
+    let memory = Memory::default();
     let threads = options.agent_threads.unwrap_or_else(|| machine::cores().div_ceil(3));
     let agent_options = AgentOptions {
         secret: secret.clone(),
@@ -168,6 +177,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         config_client: ConfigClient::start(cluster, continuity, waker)?,
         prefaulter: Prefaulter::start()?,
         checkpoint_store,
+        redo_log,
         endpoint,
         knocks: Knocks::default(),
         knocker,
@@ -214,6 +224,7 @@ struct Host {
     guide: Guide,
     prefaulter: Prefaulter,
     checkpoint_store: CheckpointStore,
+    redo_log: Option<RedoLog>,
     metrics: Option<Metrics>,
     memory_bytes: u64,
     rpcs: HashMap<RpcId, Rpc>,
@@ -235,7 +246,9 @@ impl Host {
             self.config_client.deliver(&mut self.node)?;
             self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
             self.knock(origin.elapsed());
+            self.redo_log.iter().zip(self.node.feed()).for_each(|(log, feed)| log.deliver(feed));
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
+            self.redo_log.iter().zip(self.node.feed()).for_each(|(log, feed)| log.collect(feed));
             self.leave_word();
             self.lookout.confer(&mut self.node);
             while let Some(effect) = self.node.next_effect() {

@@ -15,6 +15,7 @@ mod map_note;
 mod metrics;
 mod predecessor;
 mod prefaulter;
+mod redo;
 mod termination;
 mod thread_pool;
 mod trailing_log;
@@ -25,4 +26,5 @@ pub use checkpoint_store::{Scheduling, confirmed_checkpoints, is_directory, remo
 pub use host::{Options, run};
 pub use log_queue::LogQueue;
 pub use predecessor::listen;
+pub use redo::RedoDirectory;
 pub use termination::Termination;

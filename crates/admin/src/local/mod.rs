@@ -73,6 +73,8 @@ pub struct Site {
     pub advertise: Option<SocketAddr>,
     /// Where its own links leave from.
     pub source: Option<Ipv4Addr>,
+    /// Where it keeps a redo log.
+    pub redo: Option<PathBuf>,
 }
 
 /// The name is drawn from the operating system, so that forked children do not all choose the same.
@@ -103,7 +105,7 @@ impl LocalCluster {
     /// Starts a cluster in a new temporary directory, whose checkpoints go with it. `program` is the
     /// `farline` command.
     pub fn temporary(program: &Path, plan: Plan) -> Result<Self> {
-        Self::without_nodes(program, plan)?.found(plan.nodes)
+        Self::without_nodes(program, plan)?.found(|_| Site::default())
     }
 
     /// A cluster in a new temporary directory, whose founders the caller is to add.
@@ -123,12 +125,22 @@ impl LocalCluster {
     /// Starts a cluster in a directory that is missing, empty, or left by one that has ended, and
     /// returns once it serves. It has no tables, whatever checkpoints are there.
     pub fn start(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
-        Self::create(program, directory, plan, false)?.found(plan.nodes)
+        Self::start_at(program, directory, plan, |_| Site::default())
     }
 
-    fn found(mut self, nodes: usize) -> Result<Self> {
-        for _ in 0..nodes {
-            self.add_node()?;
+    /// The same, with each founder at the `site` for its number.
+    pub fn start_at(
+        program: &Path,
+        directory: &Path,
+        plan: Plan,
+        site: impl Fn(usize) -> Site,
+    ) -> Result<Self> {
+        Self::create(program, directory, plan, false)?.found(site)
+    }
+
+    fn found(mut self, site: impl Fn(usize) -> Site) -> Result<Self> {
+        for number in 0..self.plan.nodes {
+            self.add_node_at(site(number))?;
         }
         self.wait_until_serving()?;
         Ok(self)
@@ -193,6 +205,7 @@ impl LocalCluster {
             .args(site.listen.map(|address| format!("--listen={address}")))
             .args(site.advertise.map(|address| format!("--advertise={address}")))
             .args(site.source.map(|address| format!("--source={address}")))
+            .args(site.redo.iter().flat_map(|path| ["--redo".as_ref(), path.as_os_str()]))
             .args(["--memory", &budget.memory_bytes.to_string()])
             .args([format!("--history={}", budget.history_bytes), format!("--log={}", budget.log_bytes)])
             .args(self.is_temporary.then_some("--temporary"))

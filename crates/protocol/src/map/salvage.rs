@@ -34,6 +34,10 @@ pub struct Losses<'a> {
 }
 
 impl<'a> Losses<'a> {
+    pub(crate) fn new(tails: &'a [Loss], rescued: &'a Rescued) -> Losses<'a> {
+        Losses { tails, rescued }
+    }
+
     /// Whether a record has been given up.
     #[inline]
     pub fn is_lost(&self, Place { shard, table, offset, .. }: Place) -> bool {
@@ -111,7 +115,7 @@ impl Map {
     /// Its losses, given the records that are `rescued` in its epoch.
     #[inline]
     pub fn losses_but<'a>(&'a self, rescued: &'a Rescued) -> Losses<'a> {
-        Losses { tails: &self.losses, rescued }
+        Losses::new(&self.losses, rescued)
     }
 
     /// Forgets the losses that cost no table of `metadata` a record, but for those that are `rescued`.

@@ -4,11 +4,13 @@
 //! at or below the state. Before the applier overwrites such a slot ahead of the scan, it hands the old
 //! version over. The applier never waits for the scan's consumer: if too much piles up, the scan fails.
 
-use crate::model::ids::{CutNumber, ShardId, TableId};
+use crate::map::Losses;
+use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
 use crate::model::job::{Digest, StateId};
 use crate::model::rescued::Rescued;
 use crate::model::slot::{self, STAMP_WORD};
 use crate::model::table::{Shape, TableEntry};
+use crate::redo::Replayed;
 use farline_verbs::Region;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -174,6 +176,17 @@ impl Scan {
         }
     }
 
+    /// One of what a redo log has brought back. Of its state, it knows only the cut.
+    pub fn of_replayed(Replayed { cut, catalog, shards, regions }: &Replayed) -> Scan {
+        let state = StateId { unix_milliseconds: 0, history: 0, epoch: Epoch(0), cut: *cut };
+        let tables = catalog.tables.values().cloned().zip(regions.values().cloned()).collect();
+        let mut scan = Scan::new(state, tables, shards.clone(), 0);
+        let losses = Losses::new(&catalog.facts.losses, &catalog.rescued);
+        scan.lost = scan.tables.iter().map(|entry| losses.lost_tails(entry.shape)).collect();
+        scan.rescued = catalog.rescued.clone();
+        scan
+    }
+
     /// How much has been scanned, and how much there is.
     pub fn progress_bytes(&self) -> (u64, u64) {
         let shard_bytes: u64 = self.tables.iter().map(|entry| entry.shape.shard_bytes()).sum();
@@ -269,7 +282,6 @@ impl Drop for Scan {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::model::ids::Epoch;
     use crate::model::schema::{Schema, Type};
     use crate::model::table::TableSpec;
 

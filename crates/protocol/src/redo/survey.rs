@@ -54,6 +54,8 @@ impl Survey {
         match self.read(files, (number, length), bytes) {
             Ok(true) => return true,
             Ok(false) => {}
+            // A node that is using the disk has deleted it since it was listed.
+            Err(Flaw::Unreadable(error)) if error.kind() == io::ErrorKind::NotFound => {}
             Err(flaw @ Flaw::Unsound(_)) => self.torn = self.torn.take().or(Some((number, flaw))),
             Err(flaw) => _ = self.flaws.insert(number, flaw),
         }
