@@ -149,8 +149,9 @@ pub const DELAY_MEMORY: Duration = Duration::from_secs(2);
 /// A member that has not responded for this long is set aside, even if fewer than three machines are left.
 /// A member that no witness has probed for this long becomes a monitor itself.
 pub const SILENCE_LIMIT: Duration = Duration::from_millis(1000);
-/// Where members may lag, one is set aside when it takes this much longer than the others to apply a cut. Until then it holds
-/// up only what waits for settling, so a writer's places must last as long.
+/// Where members may lag, one is set aside when for this long all its responses have been [`DELAY_LIMIT`] late or more. Until
+/// then it holds up only what waits for settling, so a writer's places must last as long. One that stayed that slow for good
+/// would make each of the trips of a failover as long.
 pub const LAG_MAX: Duration = SILENCE_LIMIT;
 /// A monitor of a crowd that hears most members late waits up to this much longer.
 pub const FLOODED_SILENCE_MAX: Duration = Duration::from_secs(2);

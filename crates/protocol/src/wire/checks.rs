@@ -21,7 +21,7 @@ const SHARD_BITS_MAX: u8 = 12;
 /// No count gets this far by itself, and one that has not can go on without overflowing.
 const COUNT_MAX: u64 = 1 << 62;
 /// The same for epochs, of which one a second would take 68 years to get there.
-const EPOCH_MAX: Epoch = Epoch(1 << 31);
+pub const EPOCH_MAX: Epoch = Epoch(1 << 31);
 
 #[cfg(test)]
 thread_local! {

@@ -43,6 +43,10 @@ pub struct Gauge {
     /// How much one response time differs from the one before, as RTP measures it.
     jitter: Duration,
     delay: Duration,
+    /// A response that takes longer is slow.
+    slow_beyond: Duration,
+    /// How long those have taken in all that have come since the last prompt one.
+    slow_run: Duration,
     /// Nothing listens at its address. That is not slowness, and must not make a node that is slow pass for usual.
     pub is_refusing: bool,
     /// It says that it is far from all others, and must not make those like it pass for usual.
@@ -63,6 +67,8 @@ impl Gauge {
             let difference = self.latest.abs_diff(now - asked);
             self.jitter = (self.jitter * (JITTER_MEMORY - 1) + difference) / JITTER_MEMORY;
             self.latest = now - asked;
+            self.slow_run =
+                if self.latest > self.slow_beyond { self.slow_run + self.latest } else { Duration::ZERO };
             self.responded = Some(now);
         }
     }
@@ -255,10 +261,14 @@ impl Delays {
         late
     }
 
-    /// The nodes whose present or last response is overdue by more than the `limit`.
-    pub fn further_behind_than(&mut self, limit: Duration, now: Time) -> Vec<usize> {
-        let allowed = OVERDUE_RATIO * self.usual(now) + limit;
-        (0..self.gauges.len()).filter(|&node| self.gauges[node].response_time(now) > allowed).collect()
+    /// The nodes that have given no prompt response for the `limit`, because one is that late or because all are slow.
+    pub fn slow_for(&mut self, limit: Duration, now: Time) -> Vec<usize> {
+        let allowed = OVERDUE_RATIO * self.usual(now);
+        self.gauges.iter_mut().for_each(|gauge| gauge.slow_beyond = allowed + DELAY_LIMIT);
+        let is_slow = |gauge: &Gauge| {
+            gauge.silence(now) > gauge.slow_beyond && gauge.slow_run + gauge.silence(now) > allowed + limit
+        };
+        (0..self.gauges.len()).filter(|&node| is_slow(&self.gauges[node])).collect()
     }
 
     /// Forgets all delays so far.

@@ -48,11 +48,13 @@ impl FailureDetector {
         let mut late_with_probes = self.probes.take_late(is_active);
         let mut late_with_cuts = shared.cut_delays.take_late(is_active);
         if map.spare_witnesses() > 0 {
-            // Only the sequencer keeps the others waiting. Any other member is late when it lags by more than they can go round.
-            for late in [&mut late_with_probes, &mut late_with_cuts] {
+            // Only the sequencer keeps the others waiting. They go round any other member for as long as it may lag.
+            for (late, delays) in
+                [(&mut late_with_probes, &mut self.probes), (&mut late_with_cuts, &mut shared.cut_delays)]
+            {
                 late.retain(|&index| index == map.sequencer().index());
+                late.extend(delays.slow_for(LAG_MAX, now));
             }
-            late_with_cuts.extend(shared.cut_delays.further_behind_than(LAG_MAX, now));
         }
         // Touching a new table's memory slows a node's work, and is no fault.
         late_with_cuts.retain(|&index| {

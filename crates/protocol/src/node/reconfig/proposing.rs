@@ -13,6 +13,7 @@ use crate::node::context::Shared;
 use crate::node::detector::Verdict;
 use crate::node::replica::Replica;
 use crate::timing::{POLL_INTERVAL, TAKEOVER_TRIP_MAX, TURN};
+use crate::wire::checks::EPOCH_MAX;
 use crate::wire::message::MORE_IS_AT_STAKE;
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
@@ -159,7 +160,11 @@ impl Reconfiguration {
             return;
         }
         let statuses = self.detector.iter().flat_map(|it| &it.nodes).flat_map(|it| &it.status);
-        let epoch = statuses.map(|status| status.sealed).fold(base.proposed, Epoch::max).next();
+        let epoch = statuses
+            .map(|status| status.sealed)
+            .filter(|&it| it < EPOCH_MAX)
+            .fold(base.proposed, Epoch::max)
+            .next();
         tracing::info!(%epoch, reason, ?set_aside, "proposing an epoch");
         self.intent = Some((epoch, given_up));
         self.store.swap(shared, Configuration { proposed: epoch, coordinator: shared.me.id, ..base });

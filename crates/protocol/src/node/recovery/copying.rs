@@ -15,6 +15,7 @@ use super::pace::Pace;
 use crate::Time;
 use crate::map::{Base, Losses, Position};
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
+use crate::model::limits::LAGGING_CUTS_MAX;
 use crate::model::slot;
 use crate::model::table::{Place, Shape};
 use crate::node::applier::Applier;
@@ -154,10 +155,11 @@ impl Copier {
             self.waiting_since = None;
         }
         let Applier { metadata, tables, .. } = &*applier;
-        // A source may be a cut ahead of this node, and a salvage could still lose that. A lost record may bear any stamp.
-        let ahead = metadata.cut.next().0;
+        // A source may be ahead of this node, and a salvage could still lose those cuts. A lost record may bear any stamp.
+        let lag_max = if role.lagging_max > 0 { LAGGING_CUTS_MAX as u64 } else { 0 };
+        let ahead = metadata.cut.next().0..=metadata.cut.next().0 + lag_max;
         let is_ahead =
-            |words: &Vec<u64>| words.iter().skip(1).step_by(LINE_WORDS).any(|&stamp| stamp == ahead);
+            |words: &Vec<u64>| words.iter().skip(1).step_by(LINE_WORDS).any(|stamp| ahead.contains(stamp));
         if self.response.iter().flatten().any(is_ahead) {
             return;
         }

@@ -160,6 +160,23 @@ fn a_writers_places_last_until_a_member_that_lags_is_set_aside_after_a_second() 
     assert_eq!(story.word_on_primary(0), 1 + count);
 }
 
+/// Each trip of a failover would take as long as its responses do.
+#[test]
+fn a_member_that_is_steadily_slow_stays_only_while_a_failover_with_it_is_in_time() {
+    for (lag_ms, stays) in [(190, true), (250, false), (900, false)] {
+        let mut story = Story::new();
+        let (slow, sequencer) = (story.others[0], story.rig.witnesses()[0]);
+        story.rig.host(slow).lag_ms = lag_ms;
+        story.rig.run(3000);
+        assert_eq!(story.rig.is_active(slow), stays, "at {lag_ms} ms");
+        story.rig.freeze(sequencer);
+        story.rig.begin_adding(story.table, 0..RECORDS);
+        assert!(story.is_done_within(FAILOVER_MS), "at {lag_ms} ms");
+        story.rig.run(15_000);
+        assert_eq!(story.rig.is_active(slow), stays, "at {lag_ms} ms");
+    }
+}
+
 #[test]
 fn a_writer_that_has_been_idle_need_not_join_again() {
     let mut story = Story::new();
