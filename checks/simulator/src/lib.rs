@@ -8,6 +8,7 @@
 //! - the `world` and its `stage`: `host` and `worker` are the processes, and `network` and `config_store`
 //!   connect them, at a cost in `capacity`;
 //! - the `faults` that strike those;
+//! - the nodes' `disks`, in the runs that have any, with their own faults and their own judge;
 //! - the checks: [`History`](farline_history::History) for what clients saw, `audit` for what they cannot
 //!   see, `salvage` for what crashes have cost, and `progress` for their waits, given the `outlook`;
 //! - what is told of it: `diary` for one run, and `sweep` for many;
@@ -19,6 +20,7 @@ mod config_store;
 mod custody;
 mod diary;
 mod dice;
+mod disks;
 mod faults;
 mod fleet;
 mod host;
@@ -43,9 +45,9 @@ pub use fleet::moves::{Figures, MovesSetup};
 pub use fleet::timeline::{Moment, TimelineSetup};
 pub use network::meter::Load;
 pub use plan::{
-    CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, GROWING_SEEDS_FROM, HICCUPING_SEEDS, LAGGING_SEEDS,
-    LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, SIZEABLE_SEEDS, SLUGGISH_SEEDS,
-    STALLING_SEEDS, TRAILING_SEEDS,
+    CRASHING_SEEDS, DISK_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, GROWING_SEEDS_FROM, HICCUPING_SEEDS,
+    LAGGING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, SIZEABLE_SEEDS,
+    SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
 };
 pub use sweep::{Summary, sweep};
 

@@ -2,6 +2,7 @@
 
 use super::capacity::Costs;
 use super::dice::{Dice, micros, millis};
+use super::disks::script::DiskPlan;
 use super::faults::script::Span;
 use super::network::paths::WORKERS;
 use super::stage::Machine;
@@ -41,6 +42,8 @@ pub const SIZEABLE_SEEDS: Range<u64> = 20_000_000_000..21_000_000_000;
 /// The seeds whose clusters have 8 to 16 machines, of which some lag by 50 ms to over a second. Crashes strike those that have
 /// what the laggards lack, and the faults of the earlier ranges strike too.
 pub const LAGGING_SEEDS: Range<u64> = 22_000_000_000..23_000_000_000;
+/// The seeds whose nodes keep a redo log. Each has the script of some other seed, with faults of the disks woven in.
+pub const DISK_SEEDS: Range<u64> = 30_000_000_000..31_000_000_000;
 /// From so many machines on, a cluster could go round a slow one (journal/going-round.md).
 pub const SIZEABLE_MIN: usize = 8;
 
@@ -96,6 +99,9 @@ pub struct Plan {
     /// How many operations a worker sends in one spree, at most.
     pub spree: usize,
     pub mix: Mix,
+    /// Without them, the nodes keep no redo log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disks: Option<DiskPlan>,
 }
 
 /// Those of a node's [`Settings`] that differ from run to run.
@@ -199,6 +205,7 @@ impl Plan {
             log_bytes: log_bytes.unwrap_or(Settings::default().log_bytes),
             // So few that it keeps forgetting.
             bounded_values: 6,
+            redo: self.disks.map(DiskPlan::sizes),
             ..Settings::default()
         }
     }
@@ -241,6 +248,7 @@ impl Plan {
             workers: Vec::new(),
             spree,
             mix: Mix::draw(dice),
+            disks: None,
         }
     }
 }

@@ -100,6 +100,7 @@ impl World {
         self.direct(last, |worker| worker.queued.push_back(Task::Read(everything, None)));
         self.require("reading every record", all_idle)?;
         self.require("settling", |world| world.outlook().is_settled)?;
-        self.audit_replicas()
+        self.audit_replicas()?;
+        self.audit_disks()
     }
 }

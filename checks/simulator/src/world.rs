@@ -5,6 +5,7 @@ use super::audit::{Cuts, GivenUp, Store, Unsettled};
 use super::config_store::ConfigStore;
 use super::diary::{Detail, Diary};
 use super::dice::Dice;
+use super::disks::Disks;
 use super::faults::Trap;
 use super::faults::script::Script;
 use super::host::Host;
@@ -37,6 +38,7 @@ pub struct World {
     pub stage: Stage,
     pub network: Network,
     pub config_store: ConfigStore,
+    pub disks: Option<Disks>,
     /// Those that are alive.
     pub hosts: BTreeMap<ProcessId, Host>,
     pub workers: BTreeMap<ProcessId, Worker>,
@@ -82,6 +84,7 @@ impl World {
             numbered_nodes: Vec::new(),
             network: Network::new(script.plan.has_grid),
             config_store: ConfigStore::default(),
+            disks: script.plan.disks.map(|disks| Disks::new(script.seed, disks)),
             hosts: BTreeMap::new(),
             workers: BTreeMap::new(),
             dead_hosts: Vec::new(),
@@ -188,7 +191,11 @@ impl World {
     fn handle(&mut self, event: Event) -> Result<(), Violation> {
         match event {
             Event::Run(id) if self.stage.take_turn(id) => {
-                let turn = if self.hosts.contains_key(&id) { self.run_host(id) } else { self.run_worker(id) };
+                let turn = if self.hosts.contains_key(&id) {
+                    self.run_host(id).and_then(|()| self.run_disk(id))
+                } else {
+                    self.run_worker(id)
+                };
                 self.stage.diary.take_logged(self.stage.now, id);
                 turn?;
             }

@@ -11,7 +11,7 @@ use super::script::{
 };
 use crate::dice::{Dice, micros, millis};
 use crate::network::paths::{REGISTER, WORKERS};
-use crate::plan::{CRASHING_SEEDS, Plan, has_hiccups};
+use crate::plan::{CRASHING_SEEDS, DISK_SEEDS, Plan, has_hiccups};
 use crate::stage::Machine;
 use farline_protocol::map::COPIES;
 use std::collections::BTreeSet;
@@ -23,6 +23,9 @@ const WHOLE_AFTER: Duration = millis(2500);
 impl Script {
     /// The script that a seed stands for.
     pub fn draw(seed: u64) -> Script {
+        if DISK_SEEDS.contains(&seed) {
+            return Script::draw_with_disks(seed);
+        }
         let mut dice = Dice::new(seed);
         let plan = Plan::draw(seed, &mut dice);
         let menu = menu::draw(seed, &mut dice);

@@ -112,6 +112,7 @@ impl World {
                 self.add_node(machine);
                 Some(())
             }
+            Fault::Disk { node, fault } => self.find(node).and_then(|node| self.strike_disk(node, fault)),
             Fault::Drain(node) => self.drain(node),
             Fault::LagLink { from, to, part, lasts } => self.lag_link(from, to, part, lasts)?,
             Fault::ResetLink { from, to } => self.reset_link(from, to)?,

@@ -3,6 +3,7 @@
 //! A script is complete before the run starts, so nothing that the protocol does can change it. It names
 //! machines, nodes and roles, and says nothing of how a map is laid out.
 
+use crate::disks::script::DiskFault;
 use crate::plan::Plan;
 use crate::stage::Machine;
 use serde::{Deserialize, Serialize};
@@ -163,6 +164,11 @@ pub enum Fault {
     Stall {
         node: Victim,
         lasts: Span,
+    },
+    /// It strikes the disk of a node that is alive.
+    Disk {
+        node: Victim,
+        fault: DiskFault,
     },
     AddNode(Machine),
     Drain(usize),

@@ -4,6 +4,7 @@
 //! `applier` and the tables in `store`), bringing copies up to date (`recovery`), and keeping the map true
 //! (`detector`, `reconfig`). One node also makes the cuts (`sequencer`) and runs the updates on hot records
 //! (`combiner`). In a large cluster each node also speaks for the clients on its machine (`bundles`, `waiting_clients`).
+//! `durability` finds how far the members' disks have come.
 
 mod applier;
 mod arbiter;
@@ -15,6 +16,7 @@ mod combiner;
 mod context;
 mod delays;
 mod detector;
+mod durability;
 mod ending;
 mod inspection;
 mod knocks;
@@ -37,6 +39,7 @@ pub use sequencer::would_take_restore;
 use crate::Time;
 use crate::map::{Configuration, Map, Member, Opened};
 use crate::model::activity::{Activity, Totals};
+use crate::model::durability::Durability;
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::{DISCARDED, Present, Progress, RESTORING};
 use crate::model::metadata::Metadata;
@@ -275,6 +278,11 @@ impl Node {
         }
     }
 
+    /// How far the disks have come, if it is the sequencer and any member keeps a redo log.
+    pub fn durability(&mut self) -> Option<Durability> {
+        self.reconfig.durability(&self.shared, &mut self.replica)
+    }
+
     /// Takes a call from a client or another node. [`drive`](Self::drive) must follow.
     pub fn rpc(&mut self, rpc: RpcId, words: &[u64]) {
         match message::decode(words) {
@@ -428,7 +436,11 @@ impl Node {
                 }
             },
             Request::Probe(probe) => Response::Status(self.reconfig.probed(shared, replica, probe)),
-            Request::Receipt(..) => Response::NotNow("the node keeps no redo log".into()),
+            Request::Receipt(cluster, receipt) => {
+                let map = replica.map().filter(|map| map.cluster == cluster);
+                map.into_iter().for_each(|map| self.reconfig.receipts.take(map, &receipt));
+                Response::Done
+            }
             Request::Unreachable(members) => {
                 self.reconfig.complained_of(shared, members);
                 Response::Done

@@ -9,23 +9,25 @@ pub use bases::Source;
 
 use super::catalog::Catalog;
 use super::format::{Kind, Note};
-use super::parcel::{Parcel, Report, Sizes};
+use super::label::Labelled;
+use super::parcel::{Contents, Instructions, Parcel, Report, Sizes};
 use super::queue::Queue;
 use crate::Time;
 use crate::map::{Loss, Map};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, ShardId};
-use crate::model::reach::{CATALOG, Origin, Reach};
+use crate::model::reach::{CATALOG, Keep, Origin, Reach};
+use crate::model::receipt::Receipt;
+use crate::timing::DISK_LAG_MAX;
 use crate::wire::log::{Chunk, Cursor};
 use bases::Bases;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// P2: how often the queue goes to the disk, and is synced.
 const SYNC_INTERVAL: Duration = Duration::from_millis(100);
 /// P4: how long the node waits before it tries again with new files.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// P4: a disk that is so far behind is reported.
-const BEHIND_LIMIT: Duration = Duration::from_secs(5);
 
 /// The end of a shard's chains.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +62,8 @@ pub struct Feed {
     wanted: CutNumber,
     next_sync: Time,
     report: Report,
+    /// The last that it has sent, and how many there have been.
+    instructions: (Instructions, u64),
     /// When every chain has last ended, and why, until all have been made good.
     setback: Option<(Time, String)>,
 }
@@ -84,6 +88,7 @@ impl Feed {
             wanted: CutNumber(0),
             next_sync: Time::ZERO,
             report: Report::default(),
+            instructions: Default::default(),
             setback: None,
         }
     }
@@ -112,6 +117,25 @@ impl Feed {
         if self.report.origin == self.origin { &self.report.reaches } else { &[] }
     }
 
+    /// What the disk's label says.
+    pub fn label(&self) -> Option<Labelled> {
+        self.report.label
+    }
+
+    pub(crate) fn floor_lag(&self) -> Duration {
+        self.sizes.floor_lag
+    }
+
+    /// Sends these on if they are new, and the writer has taken the last. So none pile up before a disk that hangs.
+    pub(crate) fn instruct(&mut self, receipt: Option<&Arc<Receipt>>, keep: Option<Keep>) {
+        let (last, sent) = &self.instructions;
+        if *sent == self.report.instructions && (last.receipt.as_ref(), last.keep) != (receipt, keep) {
+            let instructions = Instructions { receipt: receipt.cloned(), keep };
+            self.queue.parcels.push_back(Parcel(Contents::Instructions(instructions.clone())));
+            self.instructions = (instructions, sent + 1);
+        }
+    }
+
     /// What the log takes on the disk.
     pub fn disk_bytes(&self) -> u64 {
         self.report.bytes
@@ -121,7 +145,7 @@ impl Feed {
     pub fn trouble(&self, now: Time) -> Option<String> {
         let behind = self.queue.waiting_since().map(|since| now.saturating_sub(since));
         let behind =
-            behind.filter(|&it| it >= BEHIND_LIMIT).map(|it| format!("it is {} s behind", it.as_secs()));
+            behind.filter(|&it| it >= DISK_LAG_MAX).map(|it| format!("it is {} s behind", it.as_secs()));
         behind.or_else(|| Some(self.setback.as_ref()?.1.clone())).or_else(|| self.report.damage.clone())
     }
 

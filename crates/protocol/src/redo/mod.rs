@@ -3,12 +3,14 @@
 //! On the node's thread, the `feed` puts chunks, the `catalog` and the `pieces` of bases in a `queue`, and hands that
 //! over a `parcel` at a time. On another, the `writer` appends those to the `files`, and deletes what `keeping` allows.
 //! The `ledger` says what the chains reach. A `survey` finds the same from the files alone, and `replay` brings it back.
+//! The `label` says which disk it is, and has its receipt.
 
 mod catalog;
 mod feed;
 mod files;
 mod format;
 mod keeping;
+mod label;
 mod ledger;
 mod parcel;
 mod pieces;
@@ -22,6 +24,7 @@ pub use catalog::{Catalog, Facts};
 pub use feed::Feed;
 pub(crate) use feed::Source;
 pub use files::Files;
+pub use label::{LABEL, Label, Labelled, Labeller, Unlabelled};
 pub use parcel::{Parcel, Report, Sizes};
 pub use replay::{Replayed, replay, replay_catalog};
 pub use survey::{Survey, survey};

@@ -1,6 +1,10 @@
 //! What passes between a node and the writer of its disk, and the sizes that both go by.
 
-use crate::model::reach::{Origin, Reach};
+use super::label::Labelled;
+use crate::model::reach::{Keep, Origin, Reach};
+use crate::model::receipt::Receipt;
+use crate::timing::FLOOR_LAG;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The defaults suit real disks. Tests make them small, so that tiny tables meet every rule.
@@ -20,6 +24,8 @@ pub struct Sizes {
     pub renewal_bytes_min: u64,
     /// How often the files are read again.
     pub reread_interval: Duration,
+    /// P8: how far the floor stays behind the changes, while `durable` is stuck.
+    pub floor_lag: Duration,
 }
 
 impl Default for Sizes {
@@ -32,13 +38,33 @@ impl Default for Sizes {
             piece_bytes: 256 << 10,
             renewal_bytes_min: 64 << 20,
             reread_interval: Duration::from_secs(24 * 3600),
+            floor_lag: FLOOR_LAG,
         }
     }
 }
 
+/// What a node sends to the writer of its disk.
+#[derive(Debug)]
+pub struct Parcel(pub(super) Contents);
+
+#[derive(Debug)]
+pub enum Contents {
+    Frames(Frames),
+    Instructions(Instructions),
+}
+
+/// What the receipts ask of a disk.
+#[derive(Clone, Debug, Default)]
+pub struct Instructions {
+    /// P7: the newest, which its label is to have.
+    pub receipt: Option<Arc<Receipt>>,
+    /// P8: by one that is in force.
+    pub keep: Option<Keep>,
+}
+
 /// Frames that are to be appended, and then synced.
 #[derive(Debug)]
-pub struct Parcel {
+pub struct Frames {
     pub(super) origin: Origin,
     pub(super) run: u64,
     pub(super) frames: Vec<Vec<u8>>,
@@ -55,7 +81,11 @@ pub struct Report {
     pub bytes: u64,
     /// What is wrong with those, if anything is.
     pub damage: Option<String>,
-    /// How many parcels have been synced or given up.
+    /// What its label says, once this process has synced that.
+    pub label: Option<Labelled>,
+    /// How many instructions it has taken.
+    pub(super) instructions: u64,
+    /// How many parcels of frames have been synced or given up.
     pub(super) parcels: u64,
     /// The last run that was given up, and why.
     pub(super) failure: Option<(u64, String)>,

@@ -1,7 +1,7 @@
 //! The frames that wait for the disk, on the node's side. It is bounded, and nothing ever waits for room in it (P4).
 
 use super::format::{Frame, Note};
-use super::parcel::{Parcel, Sizes};
+use super::parcel::{Contents, Frames, Parcel, Sizes};
 use crate::Time;
 use crate::model::reach::Origin;
 use std::collections::VecDeque;
@@ -52,7 +52,7 @@ impl Queue {
         let bytes = frames.iter().map(Vec::capacity).sum::<usize>() + size_of::<Parcel>();
         self.waiting.push_back((now, bytes));
         (self.waiting_bytes, self.sent) = (self.waiting_bytes + bytes, self.sent + 1);
-        self.parcels.push_back(Parcel { origin, run, frames });
+        self.parcels.push_back(Parcel(Contents::Frames(Frames { origin, run, frames })));
     }
 
     pub fn drop_unsent(&mut self) {

@@ -5,12 +5,16 @@
 use super::files::Files;
 use super::format::{self, FRAME_HEADING_BYTES, Heading};
 use super::keeping;
+use super::label::Labeller;
 use super::ledger::Ledger;
-use super::parcel::{Parcel, Report, Sizes};
+use super::parcel::{Contents, Frames, Instructions, Parcel, Report, Sizes};
 use super::reader::{Flaw, Reader};
 use super::survey::{self, Survey};
 use crate::Time;
+use crate::model::ids::CutNumber;
 use crate::model::reach::{Keep, Origin};
+use crate::model::receipt::DiskId;
+use farline_verbs::rules::Rule;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
@@ -40,7 +44,9 @@ enum Inheritance {
 #[derive(Debug)]
 pub struct Writer {
     sizes: Sizes,
-    queue: VecDeque<Parcel>,
+    queue: VecDeque<Frames>,
+    labeller: Labeller,
+    instructions: u64,
     ledger: Ledger,
     files: BTreeMap<u64, File>,
     inheritance: Inheritance,
@@ -59,11 +65,13 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// One that has yet to look at its disk.
-    pub fn new(sizes: Sizes) -> Writer {
+    /// One that has yet to look at its disk. That takes the id which has been `drawn`, if it has none.
+    pub fn new(sizes: Sizes, drawn: DiskId) -> Writer {
         Writer {
             sizes,
             queue: VecDeque::new(),
+            labeller: Labeller::new(drawn),
+            instructions: 0,
             ledger: Ledger::default(),
             files: BTreeMap::new(),
             inheritance: Inheritance::Unlisted,
@@ -80,22 +88,24 @@ impl Writer {
 
     /// Queues a parcel. [`step`](Self::step) must follow.
     pub fn take(&mut self, parcel: Parcel) {
-        self.queue.push_back(parcel);
-    }
-
-    /// Lets it delete all else, while the parcels are of that origin. [`step`](Self::step) must follow.
-    pub fn keep(&mut self, keep: Keep) {
-        self.keep = Some(keep);
+        match parcel.0 {
+            Contents::Frames(frames) => self.queue.push_back(frames),
+            Contents::Instructions(Instructions { receipt, keep }) => {
+                receipt.into_iter().for_each(|receipt| self.labeller.offer(receipt));
+                (self.keep, self.instructions) = (keep, self.instructions + 1);
+            }
+        }
     }
 
     /// Does some of its work, and returns when to do more at the latest.
     pub fn step(&mut self, now: Time, files: &mut dyn Files) -> Time {
+        let label_at = self.labeller.step(now, files);
         let listed = self.list(files);
         self.write(files, &listed);
         let tidied = listed.and_then(|()| self.tidy(files));
         self.obstacle =
             tidied.as_ref().err().map(|error| format!("its files cannot be listed or deleted: {error}"));
-        let reread_at = self.reread(now, files);
+        let reread_at = self.reread(now, files).min(label_at);
         match tidied {
             _ if !self.queue.is_empty() => now,
             Ok(true) => now,
@@ -111,7 +121,11 @@ impl Writer {
             origin: self.origin,
             reaches: self.ledger.reaches(self.origin),
             bytes: self.files.values().map(|file| file.bytes).sum(),
-            damage: self.files.iter().find_map(flaw).or_else(|| self.obstacle.clone()),
+            damage: (self.labeller.trouble().map(str::to_owned))
+                .or_else(|| self.files.iter().find_map(flaw))
+                .or_else(|| self.obstacle.clone()),
+            label: self.labeller.labelled(),
+            instructions: self.instructions,
             parcels: self.parcels,
             failure: self.failure.clone(),
         }
@@ -120,6 +134,10 @@ impl Writer {
     /// Finds what earlier processes have left. One that was killed may not have synced all of that.
     fn list(&mut self, files: &mut dyn Files) -> io::Result<()> {
         let Inheritance::Unlisted = self.inheritance else { return Ok(()) };
+        // It may be a later release's disk.
+        if !self.labeller.has_read() {
+            return Err(io::Error::other(self.labeller.trouble().unwrap_or_default()));
+        }
         let mut lengths = survey::lengths(files)?;
         files.sync_directory()?;
         let next = lengths.last_key_value().map_or(1, |(number, _)| number + 1);
@@ -133,7 +151,7 @@ impl Writer {
 
     /// Takes those of the waiting parcels that are of one run, under one sync if they fit in a file.
     fn write(&mut self, files: &mut dyn Files, listed: &io::Result<()>) {
-        let Some(&Parcel { origin, run, .. }) = self.queue.front() else { return };
+        let Some(&Frames { origin, run, .. }) = self.queue.front() else { return };
         let mut frames = Vec::new();
         while let Some(parcel) = self.queue.pop_front_if(|parcel| parcel.run == run) {
             frames.extend(parcel.frames);
@@ -217,6 +235,8 @@ impl Writer {
             return Ok(true);
         }
         let keep = self.keep.filter(|keep| keep.origin == self.origin);
+        let only_newest = |keep| Keep { cut: None, floor: CutNumber::END, ..keep };
+        let keep = if Rule::P8.holds() { keep } else { keep.map(only_newest) };
         let needed = keeping::needed(&self.ledger, keep);
         let may_go = |&(&number, file): &(_, &File)| {
             (keep.is_some() || self.own_files.contains(&number))
@@ -239,6 +259,7 @@ impl Writer {
         let next_round = began.get_or_insert(now).saturating_add(self.sizes.reread_interval);
         if *first == u64::MAX && now >= next_round {
             (*began, *first) = (Some(now), 0);
+            self.labeller.renew();
         }
         let Some((&number, file)) = self.files.range_mut(*first..).find(|(_, it)| it.sound_bytes > 0) else {
             (*first, *reader) = (u64::MAX, None);

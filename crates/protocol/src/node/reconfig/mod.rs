@@ -38,6 +38,7 @@ use crate::map::{Configuration, Map, Member, Predecessor};
 use crate::model::ids::{Epoch, NodeId, ShardId};
 use crate::node::context::{Effect, Settings, Shared, purpose};
 use crate::node::detector::FailureDetector;
+use crate::node::durability::Receipts;
 use crate::node::replica::Replica;
 use crate::timing::{LONG_STORE_OUTAGE, POLL_INTERVAL, TICK};
 use crate::wire::message::Response;
@@ -66,6 +67,8 @@ pub struct Reconfiguration {
     predecessor: Option<Predecessor>,
     lease: Lease,
     casting: Casting,
+    /// They travel with the probes.
+    pub receipts: Receipts,
     /// The cluster whose records this node has last dropped. No map of that may count on them.
     forgotten: Option<u64>,
     /// Present when this node knows of a map.
@@ -112,6 +115,7 @@ impl Reconfiguration {
             predecessor: settings.predecessor,
             lease: Lease::default(),
             casting: Casting::default(),
+            receipts: Receipts::default(),
             forgotten: None,
             detector: None,
             is_monitor: false,

@@ -6,6 +6,7 @@ use super::turns::late_witnesses;
 use crate::Time;
 use crate::map::Member;
 use crate::model::activity::Observation;
+use crate::model::durability::Durability;
 use crate::model::ids::NodeId;
 use crate::node::context::Shared;
 use crate::node::detector::FailureDetector;
@@ -26,7 +27,7 @@ impl Reconfiguration {
             map: replica.map().map(|map| (map.cluster, map.epoch)),
             sealed: replica.sealed,
             inventory: replica.inventory(),
-            synced: None,
+            synced: self.receipts.answer(shared, false),
             has_metadata: replica.has_metadata(),
             is_behind: replica.is_behind(),
             log_percent: replica.log_percent(),
@@ -95,8 +96,20 @@ impl Reconfiguration {
             if let Some(floors) = &probe.floors {
                 replica.trim(floors);
             }
+            replica
+                .map()
+                .zip(probe.tidings)
+                .into_iter()
+                .for_each(|(map, tidings)| self.receipts.hear(map, tidings));
         }
-        self.status(shared, replica)
+        Status {
+            synced: self.receipts.answer(shared, probe.tidings.is_some()),
+            ..self.status(shared, replica)
+        }
+    }
+
+    pub fn durability(&self, shared: &Shared, replica: &mut Replica) -> Option<Durability> {
+        self.receipts.standing(shared.now, replica, &self.detector.as_ref()?.nodes)
     }
 
     pub fn complained_of(&mut self, shared: &Shared, members: Vec<NodeId>) {

@@ -16,6 +16,7 @@ impl Reconfiguration {
         let (Some(detector), Some(opened)) = (&mut self.detector, replica.opened.clone()) else {
             return self.bootstrap.await_first_map(shared, &mut self.store);
         };
+        self.receipts.tick(shared, replica, &detector.nodes, outbox);
         let (map, now) = (&opened.map, shared.clock.now);
         let me = map.index_of(shared.me.id);
         let is_witness = me.is_some_and(|me| map.witnesses().contains(&me));
@@ -95,7 +96,7 @@ impl Reconfiguration {
                 needs_other_judges: detector.needs_other_judges(shared),
                 spread_us: detector.spread().as_micros() as u32,
                 floors,
-                tidings: None,
+                tidings: self.receipts.tidings(),
                 obstacle: self.obstacle.clone(),
                 stall,
                 store_trouble: self.custody.trouble.clone(),

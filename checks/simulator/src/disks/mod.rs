@@ -1,0 +1,168 @@
+//! The nodes' disks, in the runs that have any, and the promise that `durable` makes of them.
+//!
+//! A `script` says what they are like, and `weaving` writes one for a seed. Each `drive` runs the shipped log on a
+//! `platter`, through a `session` that brings the faults. `trials` keep asking the `judge` what a power cut would leave,
+//! and `truth` knows what that should be.
+
+mod drive;
+mod judge;
+mod platter;
+pub mod script;
+mod session;
+mod trials;
+mod truth;
+mod weaving;
+
+use crate::Violation;
+use crate::diary::Detail;
+use crate::dice::{Dice, millis};
+use crate::stage::ProcessId;
+use crate::world::World;
+use drive::Drive;
+use farline_protocol::Time;
+use farline_protocol::model::ids::{CutNumber, Epoch};
+use farline_protocol::model::reach::Origin;
+use farline_protocol::model::rescued::Rescued;
+use farline_protocol::model::table::Place;
+use farline_protocol::wire::layout::{CONTROL, control};
+use script::{DiskFault, DiskPlan};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+use truth::Truth;
+
+/// The longest between two trials. There is often one too when `durable` rises.
+const TRIAL_INTERVAL_MAX: Duration = millis(1500);
+
+#[derive(Debug)]
+pub struct Disks {
+    plan: DiskPlan,
+    /// Their own, so that a trial changes nothing in the rest of the run.
+    dice: Dice,
+    /// A disk stays at its address, also when its node has died or left.
+    drives: BTreeMap<SocketAddr, Drive>,
+    origin: Origin,
+    /// That of the last map which it has looked at.
+    epoch: Epoch,
+    truth: Truth,
+    /// How many slots each process had written at its last turn.
+    slots_applied: BTreeMap<ProcessId, u64>,
+    /// The highest that any sequencer has published.
+    durable: Option<CutNumber>,
+    /// The disks that have lost synced bytes, with the last cut of which they may have said too much.
+    faulty: BTreeMap<SocketAddr, CutNumber>,
+    /// Only a new history can tell the cuts up to this one from those that a salvage has undone or changed (P14).
+    salvaged_until: CutNumber,
+    next_trial: Time,
+}
+
+impl Disks {
+    pub fn new(seed: u64, plan: DiskPlan) -> Disks {
+        Disks {
+            plan,
+            dice: Dice::for_purpose(seed, "disks"),
+            drives: BTreeMap::new(),
+            origin: Origin::default(),
+            epoch: Epoch(0),
+            truth: Truth::default(),
+            slots_applied: BTreeMap::new(),
+            durable: None,
+            faulty: BTreeMap::new(),
+            salvaged_until: CutNumber(0),
+            next_trial: Time::ZERO,
+        }
+    }
+}
+
+impl World {
+    pub fn strike_disk(&mut self, node: ProcessId, fault: DiskFault) -> Option<()> {
+        let (disks, address) = (self.disks.as_mut()?, self.hosts[&node].member.address);
+        let what = disks.drives.get_mut(&address)?.suffer(self.stage.now, fault, &mut disks.dice);
+        self.stage.tell(Detail::Faults, format_args!("{what} at {address}"));
+        self.stage.diary.count(what);
+        Some(())
+    }
+
+    /// Follows each turn of a node.
+    pub fn run_disk(&mut self, id: ProcessId) -> Result<(), Violation> {
+        let (Some(disks), Some(host)) = (&mut self.disks, self.hosts.get_mut(&id)) else { return Ok(()) };
+        let (now, born, drive) =
+            (self.stage.now, self.stage[id].born, disks.drives.entry(host.member.address));
+        let tools = (&mut disks.dice, &mut self.stage.diary);
+        drive.or_default().turn(
+            (id, host.node.feed().expect("the node keeps a log")),
+            (now, born),
+            disks.plan,
+            tools,
+        );
+        let (Some((_, latest)), Some(map)) = (self.maps.last(), host.node.map()) else { return Ok(()) };
+        if std::mem::replace(&mut disks.epoch, latest.epoch) != latest.epoch {
+            let origin = Origin { cluster: latest.cluster, history: latest.history };
+            if std::mem::replace(&mut disks.origin, origin) != origin {
+                (disks.truth, disks.durable) = (Truth::default(), None);
+            }
+            let before = self.maps.iter().rev().nth(1).map(|(_, map)| &map.losses);
+            if latest.began < disks.truth.highest || before.is_some_and(|it| *it != latest.losses) {
+                disks.salvaged_until = disks.truth.highest.max(latest.began);
+                disks.truth.undo_after(latest);
+            }
+        }
+        if map.cluster != disks.origin.cluster {
+            return Ok(());
+        }
+        let (me, none, slots) =
+            (map.index_of(host.member.id), Rescued::default(), host.node.totals().slots_applied);
+        let is_served = |place: Place| {
+            me.is_some_and(|me| map.placement(place.shard()).serving().contains(&me))
+                && !map.losses_but(&none).is_lost(place)
+        };
+        let has_written = disks.slots_applied.insert(id, slots) != Some(slots);
+        disks.truth.observe(&host.node, &self.stage[id], is_served, has_written);
+        let Some(words) = self.stage[id].region(CONTROL) else { return Ok(()) };
+        let (durable, closed) = (words.load(control::DURABLE), words.load(control::CLOSED));
+        if durable > closed {
+            return Err(format!(
+                "{id:?} has published cut {durable} as durable, and only {closed} as closed"
+            ));
+        }
+        let durable = (durable > 0).then_some(CutNumber(durable));
+        let owed = |cut: Option<CutNumber>| cut.map(|cut| disks.truth.last_change(cut));
+        let has_risen = owed(durable) > owed(disks.durable);
+        disks.durable = disks.durable.max(durable);
+        self.stage.diary.add("disk: durable rises", has_risen.into());
+        if now >= disks.next_trial || (has_risen && disks.dice.bool()) {
+            disks.next_trial = now + disks.dice.up_to(TRIAL_INTERVAL_MAX);
+            disks.try_disks(latest, &mut self.stage.diary)?;
+        }
+        Ok(())
+    }
+
+    /// Once the disks have healed too, all that has been acknowledged must become durable, and they must fall quiet.
+    pub fn audit_disks(&mut self) -> Result<(), Violation> {
+        let Some(disks) = &self.disks else { return Ok(()) };
+        let healed = disks.drives.values().map(Drive::heals_at).max().unwrap_or_default();
+        self.run_for(healed.saturating_sub(self.stage.now))?;
+        if self.has_lost_most_of_a_roll() {
+            self.stage.diary.count("end: most disks of a roll are gone for good");
+            return Ok(());
+        }
+        self.require("making every change durable", |world| {
+            let Disks { truth, durable, .. } = world.disks.as_ref().expect("the run has disks");
+            *durable >= Some(truth.last_change(truth.highest))
+        })?;
+        self.stage.diary.count("end: every change is durable");
+        let (disks, (_, map)) =
+            self.disks.as_mut().zip(self.maps.last()).expect("the run has disks and a map");
+        disks.try_disks(map, &mut self.stage.diary)
+    }
+
+    /// Whether no receipt can come into force until an operator strikes some disks from the rolls (P14).
+    fn has_lost_most_of_a_roll(&mut self) -> bool {
+        let disks = self.disks.as_ref().expect("the run has disks");
+        let in_use = self.hosts.values().map(|host| host.member.address);
+        let labels = Vec::from_iter(in_use.filter_map(|address| disks.drives[&address].id()));
+        let metadata = self.hosts.values().filter_map(|host| host.node.metadata());
+        let last = metadata.filter_map(|it| it.receipt.as_ref()).max_by_key(|it| it.number);
+        last.is_some_and(|receipt| !receipt.former.has_majority(|disk| labels.contains(&disk)))
+    }
+}

@@ -1,0 +1,94 @@
+//! The disks of a run and their faults, as a script has them, and how a seed picks them.
+
+use crate::dice::{Dice, micros, millis};
+use crate::faults::script::Span;
+use farline_protocol::redo::Sizes;
+use serde::{Deserialize, Serialize};
+
+/// How every node's disk and log behave when there is no fault.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskPlan {
+    /// The longest that a sync takes.
+    pub sync: Span,
+    /// How far the floor stays behind, while `durable` is stuck.
+    pub floor_lag: Span,
+    /// How often the files are read again.
+    pub reread: Span,
+    pub file_bytes: u64,
+    pub frame_bytes: usize,
+    pub queue_bytes: usize,
+    pub piece_bytes: u64,
+}
+
+/// None of these excuses the cluster from anything but advancing `durable`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DiskFault {
+    /// The next call does not return for so long.
+    Hang { lasts: Span },
+    /// Each sync takes up to so long.
+    Slow { sync: Span, lasts: Span },
+    /// Something else takes all its room but so much.
+    Fill { leaves_bytes: u64, lasts: Span },
+    /// So many calls fail, and a sync that does loses its bytes.
+    Fail { one_in: u32, lasts: Span },
+    /// Some file is damaged, and nobody is told.
+    Rot,
+    /// This befalls it before its node next starts.
+    Return(Fate),
+}
+
+/// What may happen to a disk while no process has it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It is put back as it was at some earlier moment.
+    Old,
+    Damaged,
+    Empty,
+}
+
+impl Fate {
+    pub const ALL: [Fate; 3] = [Fate::Old, Fate::Damaged, Fate::Empty];
+}
+
+impl DiskPlan {
+    /// The sizes are so small that tables of a few records fill files, renew their bases and overflow the queue.
+    pub fn draw(dice: &mut Dice) -> DiskPlan {
+        DiskPlan {
+            sync: Span::rounded(dice.time(micros(200), millis(100))),
+            floor_lag: Span(millis(dice.pick(&[300, 1000, 3000, 60_000]))),
+            reread: Span(millis(dice.pick(&[1000, 5000, 5000, 86_400_000]))),
+            file_bytes: dice.spread(512, 64 << 10),
+            frame_bytes: dice.spread(128, 8 << 10) as usize,
+            queue_bytes: dice.spread(64 << 10, 4 << 20) as usize,
+            piece_bytes: dice.spread(256, 16 << 10),
+        }
+    }
+
+    pub fn sizes(self) -> Sizes {
+        Sizes {
+            queue_bytes: self.queue_bytes,
+            window_bytes: self.queue_bytes / 16,
+            frame_bytes: self.frame_bytes,
+            file_bytes: self.file_bytes,
+            piece_bytes: self.piece_bytes,
+            renewal_bytes_min: self.file_bytes,
+            reread_interval: self.reread.0,
+            floor_lag: self.floor_lag.0,
+        }
+    }
+}
+
+impl DiskFault {
+    pub fn draw(dice: &mut Dice) -> DiskFault {
+        let (least, most) = dice.pick(&[(10, 400), (400, 2500), (2500, 10_000)]);
+        let lasts = Span::rounded(dice.time(millis(least), millis(most)));
+        match dice.u8(..9) {
+            0 | 1 => DiskFault::Hang { lasts },
+            2 => DiskFault::Slow { sync: Span::rounded(dice.time(millis(100), millis(2000))), lasts },
+            3 | 4 => DiskFault::Fill { leaves_bytes: dice.spread(1, 32 << 10), lasts },
+            5..=7 => DiskFault::Fail { one_in: dice.pick(&[1, 3, 10, 50]), lasts },
+            _ => DiskFault::Rot,
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Writes the script of a seed with disks: that of a seed of some other range, with disk faults woven in.
+
+use super::script::{DiskFault, DiskPlan, Fate};
+use crate::dice::{Dice, millis};
+use crate::faults::script::{Fault, Script, Span, Step, Victim};
+use crate::plan::{
+    CRASHING_SEEDS, DROPPING_SEEDS, GROWING_SEEDS_FROM, HICCUPING_SEEDS, LAGGING_SEEDS, LARGE_SEEDS,
+    SIZEABLE_SEEDS, TRAILING_SEEDS,
+};
+
+/// Where those other ranges begin. One that is listed twice comes twice as often.
+const RANGES: [u64; 13] = [
+    0,
+    0,
+    0,
+    0,
+    TRAILING_SEEDS.start,
+    TRAILING_SEEDS.start,
+    DROPPING_SEEDS.start,
+    CRASHING_SEEDS.start,
+    HICCUPING_SEEDS.start,
+    SIZEABLE_SEEDS.start,
+    SIZEABLE_SEEDS.start,
+    LAGGING_SEEDS.start,
+    LARGE_SEEDS.start,
+];
+
+/// Who a fault crashes, if it names anybody.
+fn crashed(step: &Step) -> Option<Victim> {
+    let (Step::Strike(Fault::Crash { node, .. }) | Step::StrikeToo(Fault::Crash { node, .. })) = step else {
+        return None;
+    };
+    Some(*node)
+}
+
+impl Script {
+    pub(crate) fn draw_with_disks(seed: u64) -> Script {
+        let dice = &mut Dice::for_purpose(seed, "disk faults");
+        let Script { mut plan, steps: others, .. } =
+            Script::draw(dice.pick(&RANGES) + dice.u64(..2 * GROWING_SEEDS_FROM));
+        plan.disks = Some(DiskPlan::draw(dice));
+        let (node_count, one_in, mut steps) = (plan.nodes.len(), dice.pick(&[1, 2, 4]), Vec::new());
+        // With no other fault, nothing at all may happen to the map or to the workers' waits.
+        let has_others = !dice.one_in(6);
+        for step in others {
+            if let Some(node) = crashed(&step).filter(|_| has_others && dice.one_in(3)) {
+                steps.push(Step::Strike(Fault::Disk {
+                    node,
+                    fault: DiskFault::Return(dice.pick(&Fate::ALL)),
+                }));
+            }
+            let is_load = step == Step::Load;
+            if has_others || matches!(step, Step::Load | Step::Wait(_)) {
+                steps.push(step);
+            }
+            for _ in 0..if is_load && dice.one_in(one_in) { dice.pick(&[1, 1, 2, 4]) } else { 0 } {
+                let node =
+                    if dice.one_in(4) { Victim::Sequencer } else { Victim::Node(dice.usize(..node_count)) };
+                steps.push(Step::Strike(Fault::Disk { node, fault: DiskFault::draw(dice) }));
+            }
+            // Sprees are short, and a log is renewed and trimmed only under a load that goes on.
+            if is_load && dice.one_in(3) {
+                let pause = Span::rounded(dice.time(millis(50), millis(500)));
+                steps.extend((0..dice.u8(2..10)).flat_map(|_| [Step::Wait(pause), Step::Load]));
+            }
+        }
+        Script { seed, plan, steps }
+    }
+}

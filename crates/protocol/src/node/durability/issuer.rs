@@ -1,0 +1,112 @@
+//! The sequencer's part: it issues one receipt at a time (P6, P8), and finds when that is in force (P7).
+
+use super::changes::Changes;
+use super::survey::Survey;
+use crate::Time;
+use crate::model::ids::{CutNumber, Epoch};
+use crate::model::receipt::{Claim, Issue, Receipt, ReceiptNumber};
+use crate::timing::{FLOOR_STEPS, RECEIPT_INTERVAL, SILENCE_LIMIT};
+use crate::wire::disks::Tidings;
+use farline_verbs::rules::Rule;
+use std::time::Duration;
+
+/// It ends with its epoch.
+#[derive(Debug)]
+pub struct Issuer {
+    pub epoch: Epoch,
+    /// The last receipt that it has seen in the metadata, and since when.
+    last: Option<(ReceiptNumber, Time)>,
+    /// Whether it has issued one more.
+    is_issuing: bool,
+    is_last_in_force: bool,
+    /// The first receipt in force whose cut is not yet `durable`.
+    unpublished: Option<(ReceiptNumber, CutNumber)>,
+    next_look: Time,
+    next_sending: Time,
+}
+
+impl Issuer {
+    pub fn new(epoch: Epoch) -> Issuer {
+        Issuer {
+            epoch,
+            last: None,
+            is_issuing: false,
+            is_last_in_force: false,
+            unpublished: None,
+            next_look: Time::ZERO,
+            next_sending: Time::ZERO,
+        }
+    }
+
+    /// For how long the last receipt has been waiting to come into force.
+    pub fn waited(&self, now: Time) -> Duration {
+        self.last.filter(|_| !self.is_last_in_force).map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+
+    /// Whether to send the last receipt to all that lack it. The active members have it from its cut, and their disks
+    /// are nearly always enough.
+    pub fn take_turn_to_send(&mut self, now: Time) -> bool {
+        let is_due = (!self.is_last_in_force || self.unpublished.is_some()) && now >= self.next_sending;
+        if is_due {
+            self.next_sending = now + SILENCE_LIMIT;
+        }
+        is_due
+    }
+
+    /// Finds how far the `last` receipt has come, and puts that in the `tidings`.
+    pub fn confirm(&mut self, now: Time, survey: &Survey, last: &Receipt, tidings: &mut Tidings) {
+        if self.last.is_none_or(|(number, _)| number != last.number) {
+            (self.last, self.is_issuing, self.is_last_in_force) = (Some((last.number, now)), false, false);
+            self.next_sending = now + SILENCE_LIMIT;
+        }
+        if !self.is_last_in_force {
+            let holders = survey.holders_of(last.number..=last.number);
+            self.is_last_in_force =
+                last.has_majorities(|disk| holders.contains_key(&disk)) || !Rule::P7.holds();
+        }
+        if self.is_last_in_force {
+            tidings.claim = Some(last.claim);
+            let cut = last.claim.cut.filter(|&cut| Some(cut) > tidings.durable);
+            self.unpublished = self.unpublished.or(cut.map(|cut| (last.number, cut)));
+        }
+        // A majority of three disks is two, and any two may be lost.
+        let is_on_three =
+            |&mut (number, _): &mut _| survey.is_on_three_machines(number..=last.number) || !Rule::P7.holds();
+        tidings.durable = tidings.durable.max(self.unpublished.take_if(is_on_three).map(|(_, cut)| cut));
+    }
+
+    /// The next receipt, if one is due and would say anything new. It also raises the cut that is `wanted`.
+    pub fn issue(
+        &mut self,
+        (now, floor_lag): (Time, Duration),
+        survey: &Survey,
+        last: Option<&Receipt>,
+        changes: &Changes,
+        wanted: &mut CutNumber,
+    ) -> Option<Issue> {
+        if self.is_issuing || now < self.next_look {
+            return None;
+        }
+        let roll = survey.roll(last).filter(|roll| last.is_none_or(|last| last.roll != *roll));
+        // Only other disks could help a receipt that is not in force.
+        if roll.is_none() && !self.is_last_in_force {
+            return None;
+        }
+        self.next_look = now + RECEIPT_INTERVAL;
+        let (coverage, old) = (survey.coverage(), last.map(|last| last.claim).unwrap_or_default());
+        *wanted = coverage.latest_beginning().min(survey.closed).max(*wanted);
+        // With nothing changed, the disks that had its cut may still be replaced one by one.
+        let is_outdated = old.cut.is_none_or(|cut| cut < changes.latest || !coverage.covers(cut));
+        let covered = is_outdated.then(|| coverage.highest(survey.closed)).flatten();
+        let cut = covered.filter(|&cut| cut >= old.floor).max(old.cut);
+        let floor = old.floor.max(cut.unwrap_or_default()).max(changes.aged.min(survey.closed));
+        let is_floor_due =
+            floor > old.floor && self.last.is_none_or(|(_, since)| now >= since + floor_lag / FLOOR_STEPS);
+        // Until the former roll is the same, the loss of most of that would stop both `durable` and a recovery.
+        let is_roll_changing = roll.is_some() || last.is_some_and(|last| last.former != last.roll);
+        self.is_issuing = is_roll_changing || cut > old.cut || is_floor_due;
+        let (map, is_last_in_force) = (survey.map, self.is_last_in_force);
+        let map = (map.cluster, map.history, map.epoch);
+        self.is_issuing.then_some(Issue { map, claim: Claim { cut, floor }, roll, is_last_in_force })
+    }
+}

@@ -1,0 +1,176 @@
+//! Finds the cut that is `durable`, by rules P5 to P8 of `docs/design/redo-log.md`. No update waits for any of it.
+//!
+//! Every node notes its `changes`, hands its disk the newest receipt, and says in its answers what that has synced.
+//! The sequencer makes a `survey` of those answers and finds their `coverage`, its `issuer` puts receipts in cuts, and
+//! its probes say which is in force. `troubles` has what an operator is told.
+
+mod changes;
+mod coverage;
+mod issuer;
+mod survey;
+mod troubles;
+
+use crate::Time;
+use crate::map::Map;
+use crate::model::durability::Durability;
+use crate::model::reach::{Keep, Origin};
+use crate::model::receipt::Receipt;
+use crate::node::context::{Shared, purpose};
+use crate::node::detector::{Observed, Verdict};
+use crate::node::replica::Replica;
+use crate::timing::{DISK_LAG_MAX, FLOOR_LAG};
+use crate::wire::disks::{Span, Synced, Tidings};
+use crate::wire::message::{self, Request};
+use crate::wire::tags;
+use changes::Changes;
+use farline_verbs::Outbox;
+use issuer::Issuer;
+use std::sync::Arc;
+use survey::Survey;
+
+/// What a node knows of the receipts of one cluster.
+#[derive(Debug, Default)]
+pub struct Receipts {
+    origin: Origin,
+    changes: Changes,
+    /// The newest that it has had, in a cut or from the sequencer.
+    receipt: Option<Arc<Receipt>>,
+    /// What it was last told, or has found as the sequencer. So `durable` does not begin again at each failover.
+    tidings: Tidings,
+    issuer: Option<Issuer>,
+}
+
+impl Receipts {
+    /// Forgets what it knew of another cluster or history than that of `map`.
+    fn follow(&mut self, map: &Map) {
+        let origin = Origin { cluster: map.cluster, history: map.history };
+        if origin != self.origin {
+            *self = Receipts { origin, ..Receipts::default() };
+        }
+    }
+
+    /// Takes a receipt that the sequencer of `map` has made or inherited.
+    pub fn take(&mut self, map: &Map, receipt: &Arc<Receipt>) {
+        self.follow(map);
+        if self.receipt.as_ref().is_none_or(|known| known.number < receipt.number) {
+            self.receipt = Some(Arc::clone(receipt));
+        }
+    }
+
+    /// Takes the word of the sequencer of `map`. A claim that is out of date only keeps more.
+    pub fn hear(&mut self, map: &Map, Tidings { claim, durable, wanted }: Tidings) {
+        self.follow(map);
+        let known = self.tidings;
+        self.tidings = Tidings {
+            claim: claim.or(known.claim),
+            durable: durable.max(known.durable),
+            wanted: wanted.max(known.wanted),
+        };
+    }
+
+    /// What its probes are to say, if it is the sequencer.
+    pub fn tidings(&self) -> Option<Tidings> {
+        self.issuer.as_ref().map(|_| self.tidings)
+    }
+
+    /// What its answer to a probe says, if it keeps a log.
+    pub fn answer(&self, shared: &Shared, is_asked: bool) -> Option<Synced> {
+        let feed = shared.feed.as_ref()?;
+        if !is_asked {
+            return Some(Synced::default());
+        }
+        let is_ours = |&(origin, _): &_| self.receipt.as_ref().is_some_and(|it| it.origin == origin);
+        let in_force = self.tidings.claim.and_then(|it| it.cut).unwrap_or_default();
+        Some(Synced {
+            history: self.origin.history,
+            disk: feed.label().map(|it| it.disk),
+            receipt: feed.label().and_then(|it| it.receipt).filter(is_ours).map(|(_, number)| number),
+            spans: Span::list(feed.reaches().iter(), in_force),
+            trouble: feed.trouble(shared.now),
+        })
+    }
+
+    /// `nodes` are those that it has probed.
+    pub fn tick(
+        &mut self,
+        shared: &mut Shared,
+        replica: &mut Replica,
+        nodes: &[Observed],
+        outbox: &mut Outbox,
+    ) {
+        let Some(map) = replica.map().cloned() else { return };
+        self.follow(&map);
+        if let Some(metadata) = replica.metadata() {
+            self.changes.note(shared.now, &map, metadata);
+            metadata.receipt.iter().for_each(|receipt| self.take(&map, receipt));
+        }
+        let floor_lag = shared.feed.as_ref().map_or(FLOOR_LAG, |feed| feed.floor_lag());
+        self.changes.age(shared.now.saturating_sub(floor_lag), self.tidings.durable);
+        let closed = replica.sequencer().and_then(|sequencer| sequencer.closed_in_epoch());
+        self.issuer.take_if(|issuer| issuer.epoch != map.epoch || closed.is_none());
+        if let Some(closed) = closed {
+            self.lead(shared.now, floor_lag, replica, &Survey { map: &map, nodes, closed }, outbox);
+        }
+        if let Some(feed) = &mut shared.feed {
+            feed.want(self.tidings.wanted);
+            let keep =
+                self.tidings.claim.map(|it| Keep { origin: self.origin, cut: it.cut, floor: it.floor });
+            feed.instruct(self.receipt.as_ref(), keep);
+        }
+    }
+
+    /// The sequencer's part.
+    fn lead(
+        &mut self,
+        now: Time,
+        floor_lag: Time,
+        replica: &mut Replica,
+        survey: &Survey,
+        outbox: &mut Outbox,
+    ) {
+        let issuer = self.issuer.get_or_insert_with(|| Issuer::new(survey.map.epoch));
+        let (last, tidings) = (replica.metadata().and_then(|it| it.receipt.clone()), &mut self.tidings);
+        if let Some(last) = &last {
+            issuer.confirm(now, survey, last, tidings);
+            if issuer.take_turn_to_send(now) {
+                send(survey, last, outbox);
+            }
+        }
+        if tidings.durable >= Some(self.changes.latest) {
+            tidings.durable = tidings.durable.max(Some(survey.closed));
+        }
+        tidings.wanted = tidings.wanted.max(self.changes.latest);
+        let issue =
+            issuer.issue((now, floor_lag), survey, last.as_deref(), &self.changes, &mut tidings.wanted);
+        let sequencer = replica.sequencer().expect("only the sequencer leads");
+        tidings.durable.into_iter().for_each(|durable| sequencer.publish_durable(durable));
+        issue.into_iter().for_each(|issue| sequencer.issue(issue));
+    }
+
+    /// How the disks stand, if it is the sequencer and any member keeps a log.
+    pub fn standing(&self, now: Time, replica: &mut Replica, nodes: &[Observed]) -> Option<Durability> {
+        let (issuer, closed) = (self.issuer.as_ref()?, replica.sequencer()?.closed_in_epoch()?);
+        let (survey, durable) = (Survey { map: replica.map()?, nodes, closed }, self.tidings.durable);
+        survey.members().find_map(|(_, node)| survey.synced(node))?;
+        let due = self.changes.latest_before(now.saturating_sub(DISK_LAG_MAX));
+        let awaited = self.receipt.as_deref().filter(|_| issuer.waited(now) >= DISK_LAG_MAX);
+        Some(Durability {
+            closed: closed.0,
+            durable: durable.map(|cut| cut.0),
+            behind_seconds: self.changes.age_after(now, durable).as_secs_f64(),
+            holdup: due.filter(|&due| Some(due) > durable).map(|due| survey.holdup(due, awaited)),
+            troubled_disks: survey.troubled_disks(due, awaited),
+        })
+    }
+}
+
+/// Sends a receipt to the nodes that respond and lack it. Their answers to probes will show what has come of that.
+fn send(survey: &Survey, receipt: &Arc<Receipt>, outbox: &mut Outbox) {
+    let message = message::encode(&Request::Receipt(survey.map.cluster, Arc::clone(receipt)));
+    for node in survey.nodes.iter().filter(|node| node.verdict < Verdict::Silent) {
+        if survey.synced(node).is_some_and(|it| it.receipt < Some(receipt.number)) {
+            let peer = outbox.peer(node.member.address);
+            outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &message);
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! P7: the one file that says which disk this is, and has its seal and its newest receipt.
+//!
+//! ```text
+//! farline disk 1 <XXH3-64 of the rest, in 16 hexadecimal digits>\n
+//! <JSON>\n
+//! ```
+//!
+//! A new one is written beside it, synced, and renamed. So a power cut leaves the old one or the new.
+
+use super::files::Files;
+use crate::Time;
+use crate::model::history::History;
+use crate::model::receipt::{DiskId, Receipt, ReceiptNumber};
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use twox_hash::XxHash3_64;
+
+/// The file's name.
+pub const LABEL: &str = "disk";
+const DRAFT: &str = "disk.new";
+/// Holds room for a draft. Only a new receipt lets anything be deleted, so a full disk must be able to take one.
+const RESERVE: &str = "disk.reserve";
+const RESERVE_BYTES_MIN: usize = 4096;
+/// Two rolls of the largest cluster take far less.
+const LABEL_BYTES_MAX: u64 = 16 << 20;
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const MAGIC: &str = "farline disk ";
+const FORMAT: u32 = 1;
+
+/// What the file says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// Which disk it is.
+    pub disk: DiskId,
+    /// P11: it takes no receipt of an earlier history than this.
+    pub seal: History,
+    /// The newest that it has been given.
+    pub receipt: Option<Arc<Receipt>>,
+}
+
+/// Why a disk has no label.
+#[derive(Debug, thiserror::Error)]
+pub enum Unlabelled {
+    /// It is new, or has been emptied.
+    #[error("the file `{LABEL}` is missing")]
+    Missing,
+    /// It has forgotten its receipt, so it must not count as the same disk.
+    #[error("the file `{LABEL}` is damaged")]
+    Damaged,
+    /// The file must be left as it is.
+    #[error("the file `{LABEL}` is in format {0}, which a later release has written")]
+    TooNew(u32),
+    /// That may pass.
+    #[error("the file `{LABEL}` cannot be read: {0}")]
+    Unreadable(#[from] io::Error),
+}
+
+impl Label {
+    fn encode(&self) -> Vec<u8> {
+        let body = serde_json::to_string(self).expect("a label is plain data") + "\n";
+        format!("{MAGIC}{FORMAT} {:016x}\n{body}", checksum(FORMAT, &body)).into_bytes()
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Label, Unlabelled> {
+        let checked = || {
+            let (heading, body) = str::from_utf8(bytes).ok()?.strip_prefix(MAGIC)?.split_once('\n')?;
+            let (format, sum) = heading.split_once(' ')?;
+            let format = format.parse().ok()?;
+            (sum == format!("{:016x}", checksum(format, body))).then_some((format, body))
+        };
+        match checked().ok_or(Unlabelled::Damaged)? {
+            (FORMAT, body) => serde_json::from_str(body).map_err(|_| Unlabelled::Damaged),
+            (format, _) => Err(Unlabelled::TooNew(format)),
+        }
+    }
+
+    /// That of the disk which has these files.
+    pub fn read(files: &mut dyn Files) -> Result<Label, Unlabelled> {
+        let (_, length) =
+            files.list()?.into_iter().find(|(name, _)| name == LABEL).ok_or(Unlabelled::Missing)?;
+        let mut bytes = vec![0; length.min(LABEL_BYTES_MAX) as usize];
+        let count = files.read_at(LABEL, 0, &mut bytes)?;
+        Label::decode(&bytes[..count])
+    }
+
+    /// Whether it may take this receipt in the place of its own. One of another cluster means that its own is given up.
+    fn admits(&self, receipt: &Receipt) -> bool {
+        self.receipt.as_ref().is_none_or(|own| {
+            own.origin != receipt.origin
+                || (own.number < receipt.number && receipt.number.history >= self.seal)
+        })
+    }
+
+    fn with(&self, receipt: &Arc<Receipt>) -> Label {
+        let is_same_cluster = self.receipt.as_ref().is_none_or(|own| own.origin == receipt.origin);
+        let seal = if is_same_cluster { self.seal } else { History::FIRST };
+        Label { disk: self.disk, seal, receipt: Some(Arc::clone(receipt)) }
+    }
+}
+
+/// It covers the format too, or damage to that would pass for a later release's work.
+fn checksum(format: u32, body: &str) -> u64 {
+    XxHash3_64::oneshot_with_seed(format.into(), body.as_bytes())
+}
+
+/// What a disk's label is known to say, since it has been synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Labelled {
+    /// Which disk it is.
+    pub disk: DiskId,
+    /// The origin and the number of its receipt.
+    pub receipt: Option<(u64, ReceiptNumber)>,
+}
+
+/// Keeps a disk's label up to date.
+#[derive(Debug)]
+pub struct Labeller {
+    /// The id to take, if the disk has none.
+    drawn: DiskId,
+    /// What the file is to say, once it has been read.
+    wanted: Option<Label>,
+    offered: Option<Arc<Receipt>>,
+    synced: Option<Label>,
+    is_doubted: bool,
+    reserved_bytes: usize,
+    next_try: Time,
+    trouble: Option<String>,
+}
+
+impl Labeller {
+    /// For a disk that this process has yet to look at.
+    pub fn new(drawn: DiskId) -> Labeller {
+        Labeller {
+            drawn,
+            wanted: None,
+            offered: None,
+            synced: None,
+            is_doubted: false,
+            reserved_bytes: 0,
+            next_try: Time::ZERO,
+            trouble: None,
+        }
+    }
+
+    /// Has it write this receipt, if that is newer than its own.
+    pub fn offer(&mut self, receipt: Arc<Receipt>) {
+        self.offered = Some(receipt);
+    }
+
+    /// Has it write the file again, in case that has been damaged since.
+    pub fn renew(&mut self) {
+        self.is_doubted = true;
+    }
+
+    /// What the file says.
+    pub fn labelled(&self) -> Option<Labelled> {
+        let Label { disk, receipt, .. } = self.synced.as_ref()?;
+        Some(Labelled { disk: *disk, receipt: receipt.as_ref().map(|it| (it.origin, it.number)) })
+    }
+
+    /// Why its last try has failed.
+    pub fn trouble(&self) -> Option<&str> {
+        self.trouble.as_deref()
+    }
+
+    /// Whether the disk is one that this release may write to.
+    pub fn has_read(&self) -> bool {
+        self.wanted.is_some()
+    }
+
+    /// Does what is due, and returns when to be called again at the latest.
+    pub fn step(&mut self, now: Time, files: &mut dyn Files) -> Time {
+        if now >= self.next_try {
+            self.trouble = self.bring_up_to_date(files).err();
+            if self.trouble.is_some() {
+                self.next_try = now + RETRY_INTERVAL;
+            }
+        }
+        if self.trouble.is_some() { self.next_try } else { Time::MAX }
+    }
+
+    fn bring_up_to_date(&mut self, files: &mut dyn Files) -> Result<(), String> {
+        let mut label = match self.wanted.take().map_or_else(|| Label::read(files), Ok) {
+            Ok(label) => label,
+            Err(reason @ (Unlabelled::Missing | Unlabelled::Damaged)) => {
+                if matches!(reason, Unlabelled::Damaged) {
+                    tracing::warn!("the disk takes a new id, since its label is damaged");
+                }
+                Label { disk: self.drawn, seal: History::FIRST, receipt: None }
+            }
+            Err(reason) => return Err(reason.to_string()),
+        };
+        if let Some(receipt) = self.offered.take().filter(|receipt| label.admits(receipt)) {
+            label = label.with(&receipt);
+        }
+        self.wanted = Some(label.clone());
+        // What an earlier process has left is written again too, since that may have ended before its sync.
+        if self.synced != self.wanted || self.is_doubted {
+            let written = self.write(&label.encode(), files);
+            written.map_err(|error| format!("the file `{LABEL}` cannot be written: {error}"))?;
+            (self.synced, self.is_doubted) = (Some(label), false);
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, bytes: &[u8], files: &mut dyn Files) -> io::Result<()> {
+        let is_full =
+            |it: &io::Error| matches!(it.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        match replace(bytes, files) {
+            Err(error) if is_full(&error) => {
+                self.reserved_bytes = 0;
+                files.create(RESERVE)?;
+                replace(bytes, files)?
+            }
+            result => result?,
+        }
+        // Twice its size leaves room for a longer roll. If there is less, the next label takes what was got.
+        let reserve_bytes = (2 * bytes.len()).next_multiple_of(RESERVE_BYTES_MIN);
+        if self.reserved_bytes < reserve_bytes {
+            // A file system may compress, and would find no use for room that holds zeros.
+            let mut random = fastrand::Rng::with_seed(self.drawn.0);
+            let filling = Vec::from_iter(std::iter::repeat_with(|| random.u8(..)).take(reserve_bytes));
+            let reserved = files.create(RESERVE).and_then(|()| files.append(RESERVE, &filling));
+            self.reserved_bytes = reserved.map_or(0, |()| reserve_bytes);
+        }
+        Ok(())
+    }
+}
+
+/// Each try begins with a new file, so no sync that has failed is repeated.
+fn replace(bytes: &[u8], files: &mut dyn Files) -> io::Result<()> {
+    files.create(DRAFT)?;
+    files.append(DRAFT, bytes)?;
+    files.sync(DRAFT)?;
+    files.rename(DRAFT, LABEL)?;
+    files.sync_directory()
+}
