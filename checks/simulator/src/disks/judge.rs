@@ -86,15 +86,14 @@ impl Judge<'_> {
             return Err(format!("{} would have only the receipt {receipt:?}", left()));
         }
         let highest = self.highest_cut(disks);
-        let short =
-            |cut| Vec::from_iter(self.shards().filter(|&it| !disks.iter().any(|disk| disk.reaches(it, cut))));
         highest.filter(|_| highest >= receipt.claim.cut).ok_or_else(|| {
             let cut = receipt.claim.cut.expect("it is no less than what is owed");
-            format!(
-                "{} would reach only {highest:?}, and not the receipt's cut {cut} in {:?}",
-                left(),
-                short(cut)
-            )
+            let short = self.shards().find(|&it| !disks.iter().any(|disk| disk.reaches(it, cut)));
+            let of_short = |disk: &&Found| {
+                Vec::from_iter(disk.reaches.iter().copied().filter(|it| Some(it.shard) == short))
+            };
+            let reaches = Vec::from_iter(disks.iter().map(of_short));
+            format!("{} would not reach the receipt's cut {cut}: of {short:?} they reach {reaches:?}", left())
         })
     }
 

@@ -2,7 +2,8 @@
 
 use super::ledger::{Chain, Ledger};
 use crate::model::ids::CutNumber;
-use crate::model::reach::{Keep, Reach};
+use crate::model::reach::{Keep, Origin, Reach};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 /// The files that it takes to go on reaching what `keep` names, or all that is reached if there is none.
@@ -38,4 +39,35 @@ fn last_needed(reach: Reach, newer: &[Reach], Keep { cut, floor, .. }: Keep) -> 
     }
     let from_floor = last.filter(|&last| last >= floor.max(reach.first));
     from_floor.max(cut.filter(|&cut| reach.has(cut) && having(cut).is_none()))
+}
+
+/// The files of chains that could not be read. They no longer count for anything new, but the error may pass, and
+/// `durable` may rest on them. So they stay until a receipt in force names a later cut than they can have.
+#[derive(Debug, Default)]
+pub struct Reprieve {
+    files: BTreeSet<u64>,
+    /// Such a cut, once a chain that goes on has shown one.
+    until: Option<(Origin, CutNumber)>,
+}
+
+impl Reprieve {
+    pub fn grant(&mut self, files: impl Iterator<Item = u64>) {
+        self.files.extend(files);
+        self.until = None;
+    }
+
+    /// The files that must stay for now.
+    pub fn review(&mut self, ledger: &Ledger, keep: Option<Keep>) -> &BTreeSet<u64> {
+        if self.until.is_none() && !self.files.is_empty() {
+            let open = ledger.shards().flatten().filter(|chain| chain.is_open);
+            self.until = open.filter_map(|chain| Some((chain.origin, chain.reach()?.last))).max();
+        }
+        if keep
+            .zip(self.until)
+            .is_some_and(|(keep, (origin, cut))| keep.origin != origin || keep.cut > Some(cut))
+        {
+            *self = Reprieve::default();
+        }
+        &self.files
+    }
 }

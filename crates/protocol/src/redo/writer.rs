@@ -4,7 +4,7 @@
 
 use super::files::Files;
 use super::format::{self, FRAME_HEADING_BYTES, Heading};
-use super::keeping;
+use super::keeping::{self, Reprieve};
 use super::label::Labeller;
 use super::ledger::Ledger;
 use super::parcel::{Contents, Frames, Instructions, Parcel, Report, Sizes};
@@ -55,6 +55,7 @@ pub struct Writer {
     /// That of the next frame, while a run goes on. Its file is the last.
     heading: Option<Heading>,
     keep: Option<Keep>,
+    reprieve: Reprieve,
     origin: Origin,
     parcels: u64,
     failure: Option<(u64, String)>,
@@ -78,6 +79,7 @@ impl Writer {
             own_files: 0..0,
             heading: None,
             keep: None,
+            reprieve: Reprieve::default(),
             origin: Origin::default(),
             parcels: 0,
             failure: None,
@@ -229,6 +231,10 @@ impl Writer {
                     file.sound_bytes = survey.sound_bytes.get(number).copied().unwrap_or(0);
                     file.flaw = file.flaw.take().or(survey.flaws.remove(number));
                 }
+                let inherited = self.files.range(..self.own_files.start);
+                if inherited.clone().any(|(_, file)| matches!(file.flaw, Some(Flaw::Unreadable(_)))) {
+                    self.reprieve.grant(inherited.map(|(&number, _)| number));
+                }
                 self.ledger.adopt(survey.ledger);
                 self.inheritance = Inheritance::Known;
             }
@@ -238,10 +244,12 @@ impl Writer {
         let only_newest = |keep| Keep { cut: None, floor: CutNumber::END, ..keep };
         let keep = if Rule::P8.holds() { keep } else { keep.map(only_newest) };
         let needed = keeping::needed(&self.ledger, keep);
+        let reprieved = self.reprieve.review(&self.ledger, keep);
         let may_go = |&(&number, file): &(_, &File)| {
             (keep.is_some() || self.own_files.contains(&number))
                 && !(self.heading.is_some() && number + 1 == self.own_files.end)
                 && !matches!(file.flaw, Some(Flaw::OtherFormat(_)))
+                && !reprieved.contains(&number)
                 && !needed.iter().any(|files| files.contains(&number))
         };
         let Some((&number, _)) = self.files.iter().find(may_go) else { return Ok(false) };
@@ -283,6 +291,7 @@ impl Writer {
                 let reason = survey::describe(number, &flaw);
                 tracing::error!("in the redo log, {reason}");
                 (*first, file.sound_bytes, file.flaw) = (number + 1, 0, Some(flaw));
+                self.reprieve.grant(self.files.keys().copied());
                 let has_ended_a_chain = self.ledger.lose(number) || number + 1 == self.own_files.end;
                 if let Some(Heading { run, .. }) = self.heading.filter(|_| has_ended_a_chain) {
                     self.give_up(run, reason);
