@@ -19,6 +19,7 @@ use farline_config::{ClusterName, Generation, LastWord, Presence, host_name};
 use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::model::limits::MEMBERS_MAX;
+use farline_protocol::model::receipt::DiskId;
 use farline_protocol::node::{Effect, Knocks, Node, RpcId, Settings};
 use farline_protocol::redo::{Sizes, Writer};
 use farline_protocol::wire::message::{self, Report, Response};
@@ -106,8 +107,9 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         CheckpointStore::new(cluster.clone(), id, options.data.as_deref(), options.scheduling)?;
     let waker = Waker::new()?;
     settings.redo = options.redo.is_some().then(Sizes::default);
-    let start_log =
-        |(path, sizes)| RedoLog::start(path, options.data.as_deref(), Writer::new(sizes), waker.clone());
+    let start_log = |(path, sizes)| {
+        RedoLog::start(path, options.data.as_deref(), Writer::new(sizes, DiskId(id.0)), waker.clone())
+    };
     let redo_log = options.redo.as_deref().zip(settings.redo).map(start_log).transpose()?;
     let listener = predecessor::listen(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
@@ -376,7 +378,7 @@ impl Host {
             frames_damaged: agent.frames_damaged,
             memory_bytes: self.memory_bytes,
             metrics: self.metrics.as_ref().map(|metrics| metrics.address),
-            durability: None,
+            durability: self.node.durability().map(Box::new),
             saving: Box::new(self.checkpoint_store.report(self.node.present())),
             activity,
         }
