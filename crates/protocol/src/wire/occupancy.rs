@@ -52,7 +52,11 @@ impl Occupancy {
 
     /// How long this batch leaves after the last.
     pub fn spacing(&self, batch: BatchNumber) -> Duration {
-        if batch.0 > self.settled.0 + UNSPACED { LAG_MAX / UNSPACED as u32 } else { Duration::ZERO }
+        if batch.0.saturating_sub(self.settled.0) > UNSPACED {
+            LAG_MAX / UNSPACED as u32
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// To be called for each batch before the next is begun.
