@@ -13,6 +13,10 @@ witnesses  ok
 salvage    ok
 salvage    ok                 F=3
 
+# A holder that cannot apply the tail stays all the same.
+epochs     ok                 BEHIND
+epochs     bad_lost_update    BEHIND WITHOUT_BEHIND_IS_OUT IGNORE_IMAGES
+
 # Three witnesses and five, in any order.
 crossing   ok
 crossing   bad_stale_read     WITHOUT_OWN_SEAL_DOWN

@@ -16,6 +16,8 @@
    backed, a cut closes when it settles, a calm cluster logs nothing, and a holder that is left out has the last cut in its
    inbox. It learns from the configuration store that it happened. Sizes are only that one bit here.
 
+   With -DBEHIND a holder that has not applied the last cut may stay all the same. It counts as one that is left out, and as new.
+
    With -DDRAIN the last node is drained, which is not among the two crashes. */
 
 #include "common.h"
@@ -63,7 +65,7 @@ byte recorded, staged, staged_cuts;     /* for mutants only */
 #define i i_
 #define k k_
 #define r r_
-hidden byte i, k, r, floor, needed;
+hidden byte i, k, r, floor, needed, behind;
 
 #define SPARES (holders & ~REPLICAS)
 
@@ -174,6 +176,18 @@ inline seal()
 #define IS_SOURCE(s) (at[s] == made)
 #endif
 
+#define HAS_ALL(n) (at[n] == made)
+#ifdef BEHIND
+#define STAYS_BEHIND (is_small -> 0 : holders & ~SET_OF(HAS_ALL))
+#else
+#define STAYS_BEHIND 0
+#endif
+#ifdef WITHOUT_BEHIND_IS_OUT    /* it stays, and nobody copies for its sake */
+#define LEVEL(chosen) (holders & chosen)
+#else
+#define LEVEL(chosen) (holders & chosen & ~STAYS_BEHIND)
+#endif
+
 /* Node n copies the unsettled chunks from holder s, and the images unless it has a replica. */
 inline take(n, s)
 {
@@ -193,7 +207,7 @@ inline take(n, s)
 #endif
     witness(2, s >= 3 && (dead & REPLICAS & holders) == (REPLICAS & holders))
 }
-#define copy_from(n, s) d_step { is_sealed && UP(n) && !IN(n, holders | copied) && WANTED != 0 && \
+#define copy_from(n, s) d_step { is_sealed && UP(n) && !IN(n, (holders & ~STAYS_BEHIND) | copied) && WANTED != 0 && \
     UP(s) && IN(s, holders) && IS_SOURCE(s) && (WANTED & ~log[s]) == 0 -> take(n, s) }
 #define copy(n) copy_from(n, 0) :: copy_from(n, 1) :: copy_from(n, 2) :: copy_from(n, 3) :: copy_from(n, 4) :: copy_from(n, 5)
 
@@ -210,24 +224,23 @@ inline take(n, s)
 #ifdef WITHOUT_E6_APPLY         /* one holder that has applied everything will do */
 #define HAVE_APPLIED(chosen) true
 #else
-#define HAS_ALL(n) (at[n] == made)
-#define HAVE_APPLIED(chosen) ((chosen & holders & ~SET_OF(HAS_ALL)) == 0)
+#define HAVE_APPLIED(chosen) ((chosen & holders & ~SET_OF(HAS_ALL) & ~STAYS_BEHIND) == 0)
 #endif
 #if defined(WITHOUT_E6_COPY)
 #define MUST_COPY(next) 0
 #elif defined(WITHOUT_EVERY_NEW_HOLDER)         /* as drafted: only spares */
 #define MUST_COPY(next) (next & ~holders & ~REPLICAS)
 #else
-#define MUST_COPY(next) (next & ~holders)
+#define MUST_COPY(next) (next & ~LEVEL(next))
 #endif
 #define IS_USABLE(n, chosen) (!IN(n, chosen) || (CUTS_IN(at[n] + IN(n, owed), made) & ~LOGS_OF(chosen)) == 0)
 #define MAY_OPEN(chosen, next) (HAVE_APPLIED(chosen) && \
-    (ENDS_SMALL || (holders & ~chosen) == 0 || WANTED == 0 || (MUST_COPY(next) & ~copied) == 0) && \
+    (ENDS_SMALL || LEVEL(chosen) == holders || WANTED == 0 || (MUST_COPY(next) & ~copied) == 0) && \
     IS_USABLE(0, chosen) && IS_USABLE(1, chosen) && IS_USABLE(2, chosen))
 
 inline open(chosen, next)
 {
-    needed = 0;
+    needed = 0; behind = STAYS_BEHIND;
 #ifdef WITHOUT_OLD_ENDINGS      /* E6: "etcd holds no tail", so a sizeable epoch's swap keeps no ending of any epoch */
     owed = (is_small -> owed : 0);
 #endif
@@ -239,7 +252,7 @@ inline open(chosen, next)
                 if :: i < 3 -> owed = owed | BIT(i); log[i] = log[i] | LOGS << made :: else -> apply_next(i) fi
             :: else
             fi
-        :: !ENDS_SMALL && IN(i, holders & ~chosen) && !IN(i, dead) ->
+        :: !ENDS_SMALL && IN(i, holders & ~(chosen & ~behind)) && !IN(i, dead) ->
             needed = needed | CUTS_IN(MAX(at[i], began), made);
             witness(3, i >= 3 && at[i] < made && next == REPLICAS && at[i] >= began);
 #if defined(WITHOUT_TRUE_REPORT)        /* as today, a holder counts as having the last cut */

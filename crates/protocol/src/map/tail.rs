@@ -18,6 +18,11 @@ pub struct TailCopy {
 }
 
 impl Map {
+    /// Whether [F](Self::lagging_max) is above 0, without counting the machines.
+    pub(crate) fn may_lag(&self) -> bool {
+        self.five_witnesses.is_some()
+    }
+
     /// The copies without which this map may not follow the `old`, whose members are `level` if they stay and have applied its
     /// last cut. It lists the keepers of that stretch from then on.
     pub(crate) fn plan_tail_copies(&mut self, old: &Map, level: &[bool]) -> Vec<TailCopy> {
@@ -26,7 +31,7 @@ impl Map {
         for shard in old.shard_ids() {
             let holders = &old.placement(shard).holders;
             let sources = Vec::from_iter(holders.iter().copied().filter(|it| level[it.index()]));
-            // With no source the shard is being salvaged, or has a replica that was level before the tail changed anything.
+            // With no source, the shard is being salvaged.
             if sources.len() == holders.len() || sources.is_empty() {
                 continue;
             }

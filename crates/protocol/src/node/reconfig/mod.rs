@@ -14,6 +14,7 @@ mod casting;
 mod continuity;
 mod custody;
 mod deputies;
+mod draft;
 mod footprint;
 mod lease;
 mod opening;

@@ -5,10 +5,10 @@
 //! So a member that fails meanwhile is left to trail, and the proposal goes on.
 
 use super::casting::Casting;
+use super::draft::{Draft, Last};
 use super::participant::Participant;
 use super::rescue::Rescue;
 use super::selection::View;
-use super::tail::Draft;
 use crate::Time;
 use crate::map::{Ending, Inventory, Map, Member, Opened, Remains, Succession, Survey};
 use crate::model::history::History;
@@ -35,15 +35,6 @@ pub enum Stage {
     Failed,
     /// This can be recorded.
     Drawn(Arc<Opened>),
-}
-
-/// How the old epoch ends.
-#[derive(Debug)]
-pub(super) struct Last {
-    /// Its cuts up to the last, from the first that some member may lack.
-    pub cuts: Vec<Cut>,
-    /// As it is after those.
-    pub metadata: Metadata,
 }
 
 #[derive(Debug)]
@@ -90,7 +81,7 @@ impl Proposal {
         };
         let was_active = self.base.map.index_of(node).is_some_and(|it| self.base.map.is_active(it));
         let end = last.cuts.last().map(|cut| cut.number);
-        self.base.map.lagging_max() > 0
+        self.base.map.may_lag()
             || report.last == end
             || (report.last < end && *is_settled && was_active && report.status.has_metadata)
     }
@@ -195,9 +186,8 @@ impl Proposal {
     fn offer_stored_cut(&self, replica: &Replica, outbox: &mut Outbox, member: &Member) {
         let applied = replica.metadata().map(|metadata| metadata.cut);
         let map = &self.base.map;
-        if let Some(cut) = replica
-            .held_cut()
-            .filter(|cut| Some(cut.number) > applied && map.is_large() && map.lagging_max() == 0)
+        if let Some(cut) =
+            replica.held_cut().filter(|cut| Some(cut.number) > applied && map.is_large() && !map.may_lag())
         {
             let request = Request::Store(CutMessage::new(&self.base.map, cut.clone()));
             let peer = outbox.peer(member.address);
@@ -303,11 +293,16 @@ impl Pass<'_> {
 
     /// By C2 a cut that anybody has applied is stored on three witnesses. One that has settled is on every active member.
     fn last_reported(&self) -> Option<Last> {
-        let allowed = self.base.map.began.next()..=self.highest_allowed();
-        let cuts = self.cuts_in_hand().filter(|cut| allowed.contains(&cut.number));
+        let began = self.base.map.began;
+        let last =
+            self.cuts_in_hand().map(|cut| cut.number).fold(began, Ord::max).min(self.highest_allowed());
+        let cuts = self.cuts_in_hand().filter(|cut| began < cut.number && cut.number <= last);
         let cuts =
             Vec::from_iter(BTreeMap::from_iter(cuts.map(|cut| (cut.number, cut))).into_values().cloned());
-        self.replica.metadata_after(&cuts).map(|metadata| Last { cuts, metadata })
+        self.replica
+            .metadata_after(&cuts)
+            .filter(|metadata| metadata.cut == last)
+            .map(|metadata| Last { cuts, metadata })
     }
 
     /// The second phase. Returns whether all who are chosen have the last cut, or else the metadata after it.

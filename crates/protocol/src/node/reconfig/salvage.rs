@@ -73,6 +73,7 @@ impl Reconfiguration {
         // E14: only the salvage itself has the members try the tail, and so finds those that cannot apply it.
         if stranded.iter().any(|shard| spared.contains(shard)) && Rule::E14.holds() {
             self.end_proposal();
+            self.obstacle.get_or_insert_with(|| MORE_IS_AT_STAKE.into());
             return Response::Rejected(Rejection::TooLarge(MORE_IS_AT_STAKE.into()));
         }
         if given_up.as_ref() == Some(&missing) && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {

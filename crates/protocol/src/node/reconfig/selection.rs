@@ -55,7 +55,7 @@ impl<'a> View<'a> {
         let current = |observed: &'a Observed| {
             observed.status.as_ref().filter(|it| it.map == Some((map.cluster, map.epoch)))
         };
-        let (statuses, may_lag) = (detector.nodes.iter().map(current).collect(), map.lagging_max() > 0);
+        let (statuses, may_lag) = (detector.nodes.iter().map(current).collect(), map.may_lag());
         View { now, detector, statuses, given_up: &[], floor, may_lag, unable: &[] }
     }
 

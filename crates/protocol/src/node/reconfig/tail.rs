@@ -4,8 +4,9 @@
 //! Three witnesses store the last cut, which commits it. The members then apply the tail, the map is drawn, and its new holders
 //! copy what those that are left out should have had. Only then may it be recorded (E7).
 
+use super::draft::{Draft, Last};
 use super::participant::Participant;
-use super::proposal::{Last, Pass, Requests};
+use super::proposal::{Pass, Requests};
 use crate::map::{COPIES, Map, Opened};
 use crate::model::ids::{CutNumber, MemberIndex, NodeId};
 use crate::node::detector::Verdict;
@@ -13,24 +14,7 @@ use crate::wire::message::Request;
 use crate::wire::tail::{Errand, TailRequest};
 use farline_verbs::rules::Rule;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
-
-/// A map that waits for its copies. It stands for as long as the same nodes take part, and the same of them are level.
-#[derive(Debug)]
-pub(super) struct Draft {
-    nodes: Vec<(NodeId, bool)>,
-    pub opened: Arc<Opened>,
-    errands: BTreeMap<NodeId, Vec<Errand>>,
-}
-
-impl Last {
-    /// From the last cut that is known to have settled, to the last of all, if any record may have changed in between.
-    fn unsettled(&self) -> Option<Range<CutNumber>> {
-        let cut = self.cuts.last().filter(|cut| self.metadata.last_change > cut.settled)?;
-        Some(cut.settled..cut.number)
-    }
-}
 
 impl Pass<'_> {
     /// Whether a node applies the last cuts itself. Any other that is chosen is sent the metadata, and needs the log.

@@ -1,13 +1,14 @@
 //! A member's part in the cluster, and the commit loop: take a cut, apply it, log it, and say so.
 //!
 //! `spare` is about whole records on members that have no replica of them. `epochs` is what happens between two maps,
-//! and `tail` what that takes besides where members may lag. From a seal until the next map, and while it trails or catches up,
+//! and `tail` and `levelling` what that takes besides where members may lag. From a seal until the next map, and while it trails or catches up,
 //! a member admits no key. So nothing of an earlier epoch touches its memory, and no client hears from it.
 
 mod budget;
 mod epochs;
 mod feeding;
 mod inspection;
+mod levelling;
 mod remnants;
 mod spare;
 mod tail;
@@ -35,9 +36,9 @@ use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection
 use crate::wire::tags::Label;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
+use levelling::Levelling;
 use std::io;
 use std::sync::Arc;
-use tail::Levelling;
 
 /// About the most that one response has of the log. Replaying that takes a few milliseconds.
 const LOG_RESPONSE_BYTES: u64 = 1 << 20;
@@ -448,7 +449,7 @@ impl Replica {
         self.membership.as_ref().filter(|it| it.role.is_active)?.applier.tail.latest()
     }
 
-    /// The metadata as it will be after the epoch's last `cuts`, if this node has applied all before those.
+    /// The metadata as it will be after those of the `cuts` that follow from what this node has applied.
     pub fn metadata_after(&self, cuts: &[Cut]) -> Option<Metadata> {
         let Membership { role, applier, .. } = self.membership.as_ref()?;
         let mut metadata = applier.metadata.clone();
@@ -459,6 +460,6 @@ impl Replica {
         }
         // That packs the sessions' outcomes, so that it fits in a message.
         metadata.evict_all();
-        (metadata.cut == cuts.last().map_or(role.map.began, |cut| cut.number)).then_some(metadata)
+        Some(metadata)
     }
 }

@@ -1,39 +1,16 @@
 //! A sealed member's part in ending an epoch in which members may lag: it stores the tail, applies it, and gives or takes
 //! copies of its chunks (E6).
-//!
-//! A member that cannot get the entries of some cut is *behind*. It then reports its replicas as it would if they trailed, and
-//! they go on from the log once the next map has opened (E7).
 
 use super::{LOG_RESPONSE_BYTES, Membership, Replica, not_now};
-use crate::Time;
 use crate::map::{Base, CopyReport, Inventory};
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::metadata::Cut;
 use crate::node::context::{RpcId, Shared};
 use crate::node::recovery::tail_copy::{Source, TailCopies};
-use crate::timing::DELAY_LIMIT;
 use crate::wire::message::Response;
 use crate::wire::tail::{Errand, Mark, Reach, TailRequest, TailResponse};
 use farline_verbs::Outbox;
 use std::ops::Range;
-
-/// How a member is getting on with the tail, since it was last sealed.
-#[derive(Debug, Default)]
-pub struct Levelling {
-    /// The coordinator's call, which is answered when this cut has been applied.
-    awaiting: Option<(RpcId, CutNumber)>,
-    /// The last cut that it has applied, and since when it has lacked entries of the next.
-    lacking: Option<(CutNumber, Time)>,
-    is_behind: bool,
-}
-
-impl Levelling {
-    fn give_up(&mut self, shared: &mut Shared) {
-        if let Some((rpc, _)) = self.awaiting.take() {
-            shared.respond(rpc, &not_now("a later step has come first"));
-        }
-    }
-}
 
 impl Membership {
     fn reach(&self) -> Reach {
@@ -105,8 +82,7 @@ impl Replica {
             tracing::debug!("applying a tail of several cuts");
         }
         membership.applier.commit(last);
-        self.levelling.give_up(shared);
-        self.levelling.awaiting = Some((rpc, last));
+        self.levelling.await_cut(shared, rpc, last);
         None
     }
 
@@ -153,26 +129,12 @@ impl Replica {
         }
     }
 
-    /// Follows the commit loop, which applies the tail as it does any cuts.
     pub(super) fn drive_tail(&mut self, shared: &mut Shared, outbox: &mut Outbox) {
         if let Some((copies, opened)) = self.tail_copies.as_mut().zip(self.opened.as_ref()) {
             copies.drive(shared, &opened.map, outbox);
         }
-        let (Some(membership), levelling) = (&self.membership, &mut self.levelling) else { return };
-        let Some((rpc, last)) = levelling.awaiting else { return };
-        let applied = membership.applier.metadata.cut;
-        if applied >= last {
-            shared.respond(rpc, &Response::Tail(TailResponse::Reached(membership.reach())));
-            *levelling = Levelling::default();
-            return;
-        }
-        let since =
-            levelling.lacking.filter(|&(cut, _)| cut == applied).map_or(shared.now, |(_, since)| since);
-        levelling.lacking = membership.applier.lacks_posts().then_some((applied, since));
-        // It stays so if it goes on after all, or a few slow fetches would have the map drawn again and again.
-        if !levelling.is_behind && levelling.lacking.is_some() && shared.is_due(since + DELAY_LIMIT) {
-            tracing::warn!(%applied, %last, "this node's replicas fall behind, since it cannot get all of the tail");
-            levelling.is_behind = true;
+        if let Some(membership) = &self.membership {
+            self.levelling.follow(shared, membership.reach(), membership.applier.lacks_posts());
         }
     }
 

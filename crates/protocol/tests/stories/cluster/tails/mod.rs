@@ -1,5 +1,7 @@
 //! An epoch ends while members lag. Those that stay apply its tail, and new holders copy it, before the next map opens.
 
+mod salvage;
+
 use super::lagging::holders;
 use super::*;
 use farline_protocol::map::Map;
@@ -7,9 +9,8 @@ use farline_protocol::model::ids::{BatchNumber, WriterId};
 use farline_protocol::model::slot;
 use farline_protocol::wire::layout::{self, INBOXES};
 use farline_protocol::wire::tail::TailRequest;
-use std::sync::Arc;
 
-pub const RECORDS: u64 = 512;
+const RECORDS: u64 = 512;
 
 stories! {
     E5: what_a_member_has_missed_survives_the_crash_of_both_other_replicas,
@@ -21,18 +22,18 @@ stories! {
     E7: a_member_that_cannot_apply_the_tail_gets_it_from_the_log,
 }
 
-pub struct Story {
-    pub rig: Rig,
-    pub table: Shape,
+struct Story {
+    rig: Rig,
+    table: Shape,
     /// A member that is no witness, and has applied only the first of three updates of every record.
-    pub laggard: u16,
+    laggard: u16,
     /// A record that it holds, and the two other holders.
-    pub id: u64,
-    pub others: [u16; 2],
+    id: u64,
+    others: [u16; 2],
 }
 
 /// Whether this brings a cut from the sequencer.
-pub fn is_cut(message: &Message) -> bool {
+fn is_cut(message: &Message) -> bool {
     matches!(message.request(), Some(Request::Store(_) | Request::Apply(_)))
 }
 
@@ -42,7 +43,7 @@ fn about_tail(message: &Message) -> Option<&TailRequest> {
 }
 
 /// Every record has had one update, which has settled.
-pub fn calm(nodes: u16, records: u64) -> Story {
+fn calm(nodes: u16, records: u64) -> Story {
     let mut rig = Rig::going_round(nodes, Settings::default());
     let table = rig.create(records);
     rig.add(table);
@@ -55,7 +56,7 @@ pub fn calm(nodes: u16, records: u64) -> Story {
 
 impl Story {
     /// Two more updates are acknowledged, whose cuts do not reach the laggard.
-    pub fn lag(mut self) -> Story {
+    fn lag(mut self) -> Story {
         let laggard = self.laggard;
         self.rig.hold(move |message| message.to == laggard && is_cut(message));
         (0..2).for_each(|_| self.rig.add(self.table));
@@ -64,10 +65,17 @@ impl Story {
     }
 
     /// What the record is in a node's table.
-    pub fn count_on(&self, node: u16) -> u64 {
+    fn count_on(&self, node: u16) -> u64 {
         let registry = self.rig.hosts[&node].memory.registry();
         let region = registry.region(layout::table_region(self.table.table)).unwrap();
         region.load(self.table.place(self.id).offset() + 8 * slot::position(0) as u64)
+    }
+
+    /// The laggard's post of the update with this number is gone, though it was confirmed.
+    fn lose_post(&self, batch: u64) {
+        let registry = self.rig.hosts[&self.laggard].memory.registry();
+        let cell = layout::Row::Usual.cell_offset(WriterId(1), BatchNumber(batch));
+        registry.region(INBOXES).unwrap().write(cell, &[0; 8]);
     }
 
     /// The laggard stands still and loses the cuts that were on their way, until a map leaves it out.
@@ -117,7 +125,6 @@ fn what_a_member_has_missed_survives_though_the_next_map_is_small() {
     story.survive_two_crashes();
 }
 
-/// With the larger table, each shard's chunks and images take several responses.
 fn a_new_spare_has_the_records_whole_as_its_map_opens() {
     let mut story = calm(9, RECORDS).lag();
     story.set_aside();
@@ -227,8 +234,7 @@ fn a_spare_that_misses_its_map_keeps_its_copy_under_the_next() {
 fn a_member_that_cannot_apply_the_tail_gets_it_from_the_log() {
     let mut story = calm(9, RECORDS).lag();
     let laggard = story.laggard;
-    let inboxes = Arc::clone(story.rig.hosts[&laggard].memory.registry().region(INBOXES).unwrap());
-    inboxes.write(layout::Row::Usual.cell_offset(WriterId(1), BatchNumber(3)), &[0; 8]);
+    story.lose_post(3);
     story.call_for_a_map();
     story.rig.run_until(FAILOVER_MS, |rig| rig.maps.len() > 1);
     assert_eq!(story.count_on(laggard), 2);
@@ -277,4 +283,33 @@ fn the_ending_of_a_small_epoch_outlasts_large_maps() {
     }
     assert!(story.rig.maps.iter().filter(|(_, map)| map.lagging_max() > 0).count() > 1);
     story.survive_two_crashes();
+}
+
+/// One shard's records take several responses, and so does one chunk with its images.
+#[test]
+fn a_long_tail_is_copied_in_parts() {
+    const MANY: u64 = 12_000;
+    let mut story = calm(9, RECORDS);
+    let table = story.rig.create(256 * MANY);
+    let shard = table.place(0).shard();
+    let ids = Vec::from_iter((0..table.record_count).filter(|&id| table.place(id).shard() == shard));
+    let laggard =
+        holders(&story.rig, table, 0).into_iter().find(|&it| it != story.rig.witnesses()[0]).unwrap();
+    story.rig.hold(move |message| message.to == laggard && is_cut(message));
+    ids.chunks(1000).for_each(|ids| story.rig.begin_adding(table, ids.iter().copied()));
+    ids.chunks(1000).for_each(|_| story.rig.await_commit());
+    story.laggard = laggard;
+    story.set_aside();
+    story.rig.run(2);
+    let resumes = |(_, request): &(u16, Request)| matches!(request, Request::Tail(TailRequest::Give { marks, .. }) if marks.iter().any(|it| it.entries > Some(0)));
+    assert!(story.rig.delivered.iter().any(resumes));
+    let spare = &story.rig.hosts[&holders(&story.rig, table, 0)[2]].node;
+    for place in ids.iter().map(|&id| table.place(id)) {
+        assert_eq!(spare.image(place).map(|image| image[slot::position(11)]), Some(1));
+    }
+    for place in ids.iter().step_by(97).map(|&id| table.place(id)) {
+        let mut logged = vec![0; table.slot_bytes() as usize / 8];
+        spare.replay_logged(place, &mut logged);
+        assert_eq!(logged[slot::position(11)], 1);
+    }
 }
