@@ -254,7 +254,7 @@ pub unsafe extern "C" fn farline_read_each(
         // SAFETY: by the header's rules they are arrays of those lengths.
         let (ids, lengths) = unsafe { (array("ids", ids, id_count)?, array("lengths", lengths, rows)?) };
         let found = enter(client)?.read_each(sets(table, ids, lengths)?)?;
-        let records = found.iter().flat_map(|set| (0..set.len()).map(|index| set.bytes(index)));
+        let records = found.iter().flat_map(|set| set.pieces(0..set.len()));
         // SAFETY: by the header's rules it has that many bytes.
         unsafe { room("into", into, into_bytes, wanted) }.map(|room| copy_out(records, room))
     })

@@ -184,10 +184,10 @@ pub unsafe extern "C" fn farline_records_bytes(
         if let Some(partial) = (index..index + count).find(|&index| !records.is_whole(index)) {
             return invalid(format!("only some fields of record {partial} were read"));
         }
-        let wanted = (index..index + count).map(|index| records.bytes(index));
+        let wanted = || records.pieces(index..index + count);
         // SAFETY: by the header's rules it has that many bytes.
-        unsafe { room("into", into, into_bytes, wanted.clone().map(<[u8]>::len).sum()) }
-            .map(|room| copy_out(wanted, room))
+        unsafe { room("into", into, into_bytes, wanted().map(<[u8]>::len).sum()) }
+            .map(|room| copy_out(wanted(), room))
     })
 }
 

@@ -97,7 +97,7 @@ pub fn concatenate<'a>(parts: impl Iterator<Item = (&'a Records, Range<usize>)> 
     let sizes =
         parts.clone().flat_map(|(records, range)| Some(range.len() * records.bytes(range.min()?).len()));
     let mut bytes = Vec::with_capacity(sizes.sum());
-    parts.for_each(|(records, range)| range.for_each(|index| bytes.extend_from_slice(records.bytes(index))));
+    parts.flat_map(|(records, range)| records.pieces(range)).for_each(|piece| bytes.extend_from_slice(piece));
     bytes
 }
 

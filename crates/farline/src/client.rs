@@ -12,8 +12,7 @@ use crate::{
     Snapshot, Table, Update,
 };
 use farline_protocol::Time;
-use farline_protocol::client::{Done, Failure, Token};
-use std::collections::VecDeque;
+use farline_protocol::client::{Done, DoneQueue, Failure, Token};
 use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -35,7 +34,7 @@ pub struct Client {
     /// The operations submitted, less those that `next_completion` has returned.
     pub(crate) untaken: usize,
     /// Operations that are over. They are fetched together, so that taking one needs no lock.
-    over: VecDeque<Done>,
+    pub(crate) over: DoneQueue,
     /// Kept for its capacity.
     pub(crate) spare_sets: Sets,
 }
@@ -109,7 +108,7 @@ impl Client {
             // So that the id of another client's update is never taken for one of its own.
             last_serial: crate::rpc::draw_random() >> 2,
             untaken: 0,
-            over: VecDeque::new(),
+            over: DoneQueue::default(),
             spare_sets: Sets::default(),
         })
     }
@@ -147,7 +146,7 @@ impl Client {
 
     /// Reads records of one table from one committed state.
     pub fn read(&mut self, table: &Table, ids: &[u64]) -> Result<Records> {
-        self.read_set(ids.iter().map(|&id| table.record(id)))
+        self.read_set(table.each_record(ids.iter().copied()))
     }
 
     /// Reads records of any tables from one committed state.
@@ -224,7 +223,7 @@ impl Client {
             if self.over.is_empty() {
                 self.fetch_what_is_over();
             }
-            let done = Done::take_next(&mut self.over)?;
+            let done = self.over.pop_front()?;
             match Completion::of(done, |failure, update| self.connection.driver().explain(failure, update)) {
                 Ok(completion) => {
                     self.untaken -= 1;
@@ -305,7 +304,7 @@ impl Client {
     /// The driver, with every result where a blocking call looks for it.
     pub(crate) fn filed(&mut self) -> MutexGuard<'_, Driver> {
         let mut driver = self.connection.driver();
-        self.over.drain(..).for_each(|done| driver.results.file(done));
+        std::iter::from_fn(|| self.over.pop_front()).for_each(|done| driver.results.file(done));
         driver.file_all();
         driver
     }

@@ -3,7 +3,7 @@
 use crate::intake::Checked;
 use crate::results::AWAITED;
 use crate::{Client, Deadline, Error, InHand, Outcome, RecordId, Records, Result, Updates};
-use farline_protocol::client::{Done, Token};
+use farline_protocol::client::{Done, DoneQueue, Token};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -101,17 +101,21 @@ impl Client {
         sets: impl IntoIterator<Item = impl IntoIterator<Item = RecordId>>,
     ) -> Result<Vec<Records>> {
         let mut client = self.in_one_call();
-        let sets = client.check_sets((0..).zip(sets))?;
-        let count = sets.rows.len();
-        let (first, mut found, mut failure) = (client.await_rows(count), vec![None; count], None);
+        let mut sets = client.check_sets((0..).zip(sets))?;
+        let count = sets.tags.len();
+        let (serials, mut found, mut failure) = (client.await_rows(count), vec![None; count], None);
         let (mut started, mut ended) = (0, 0);
         loop {
-            let end = if failure.is_none() { count.min(ended + WINDOW) } else { started };
-            client.start_reads(first.serial, None, &sets, std::mem::replace(&mut started, end)..end);
+            if failure.is_none() && started < count {
+                started = count.min(ended + WINDOW);
+                client.start_reads(serials.start, &mut sets, started);
+            }
             if ended == started {
+                client.spare_sets = sets;
                 return failure.map_or_else(|| Ok(found.into_iter().flatten().collect()), Err);
             }
-            for done in client.rows_over(Duration::MAX) {
+            client.poll_for_rows(Duration::MAX);
+            while let Some(done) = client.next_row(&serials) {
                 let Done::Read(token, result) = done else { unreachable!("the rows are reads") };
                 ended += 1;
                 client.renew_time();
@@ -129,7 +133,8 @@ impl Client {
     /// error, the rows that have yet to be sent end with [`Error::Failed`]. For a pause, all count from the call.
     pub fn update_each(&mut self, updates: &Updates) -> Result<Vec<Result<Outcome>>> {
         let mut feed = Feed::new(self, updates)?;
-        let first = self.await_rows(updates.rows());
+        let serials = self.await_rows(updates.rows());
+        let first = Token { serial: serials.start, tag: 0 };
         let (mut results, mut in_flight, mut has_failed) = (Vec::with_capacity(updates.rows()), 0, false);
         loop {
             let rows = feed.next_rows(if has_failed { 0 } else { room(self, in_flight) });
@@ -145,7 +150,8 @@ impl Client {
             }
             let rest = feed.rest(self, in_flight).filter(|_| !has_failed);
             let Some(wait) = rest.or((in_flight > 0).then_some(Duration::MAX)) else { break };
-            for done in self.rows_over(wait) {
+            self.poll_for_rows(wait);
+            while let Some(done) = self.next_row(&serials) {
                 let Done::Update(token, result) = done else { unreachable!("the rows are updates") };
                 (in_flight, has_failed) = (in_flight - 1, has_failed || result.is_err());
                 results[token.tag as usize] = self.explain(result, Some(token));
@@ -163,10 +169,11 @@ impl Client {
         sets: impl IntoIterator<Item = (u64, impl IntoIterator<Item = RecordId>)>,
     ) -> Result<()> {
         let mut client = self.in_one_call();
-        let sets = client.check_sets(sets)?;
-        let first_serial = client.take_serials(sets.rows.len())?;
-        client.start_reads(first_serial, None, &sets, 0..sets.rows.len());
-        client.untaken += sets.rows.len();
+        let mut sets = client.check_sets(sets)?;
+        let count = sets.tags.len();
+        let first_serial = client.take_serials(count)?;
+        client.start_reads(first_serial, &mut sets, count);
+        client.untaken += count;
         client.spare_sets = sets;
         Ok(())
     }
@@ -191,18 +198,40 @@ impl Client {
         self.start_rows(lifetime, None, &checked, tokens.enumerate()).map(|()| self.untaken += rows)
     }
 
-    /// The token of the first of so many rows, which [`rows_over`](Self::rows_over) will bring.
-    fn await_rows(&mut self, count: usize) -> Token {
+    /// The serials of so many rows, which [`next_row`](Self::next_row) will bring.
+    fn await_rows(&mut self, count: usize) -> Range<u64> {
         let first = self.awaited_token();
         self.last_serial += count as u64;
         let results = &mut self.connection.driver().results;
         results.awaited_rows = first.serial..(self.last_serial | AWAITED);
-        results.rows_over.clear();
-        first
+        results.rows_over = DoneQueue::default();
+        results.awaited_rows.clone()
     }
 
-    fn rows_over(&mut self, wait: Duration) -> Vec<Done> {
+    /// Polls, and fetches what is over. Unless another thread has filed some rows, they stay in their columns.
+    fn poll_for_rows(&mut self, wait: Duration) {
+        while let Some(done) = self.over.pop_front() {
+            self.connection.driver().results.file(done);
+        }
         self.connection.poll(wait, |driver| !driver.results.rows_over.is_empty());
-        std::mem::take(&mut self.filed().results.rows_over)
+        let mut driver = self.connection.driver();
+        if driver.results.rows_over.is_empty() {
+            driver.engine.swap_done(&mut self.over);
+        } else {
+            std::mem::swap(&mut driver.results.rows_over, &mut self.over);
+        }
+    }
+
+    /// The next of those that has one of the `serials`. Any before it are filed.
+    #[inline]
+    fn next_row(&mut self, serials: &Range<u64>) -> Option<Done> {
+        loop {
+            match self.over.pop_front()? {
+                row @ (Done::Read(token, _) | Done::Update(token, _)) if serials.contains(&token.serial) => {
+                    return Some(row);
+                }
+                other => self.connection.driver().results.file(other),
+            }
+        }
     }
 }

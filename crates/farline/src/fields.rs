@@ -60,7 +60,7 @@ impl Table {
     /// A range that is too long for one read is refused before its ids are listed.
     fn records(&self, ids: impl Iterator<Item = u64>) -> Result<impl Iterator<Item = RecordId>> {
         check_read_words(ids.size_hint().0.saturating_mul(self.record_bytes().div_ceil(8)))?;
-        Ok(ids.map(|id| self.record(id)))
+        Ok(self.each_record(ids))
     }
 }
 
@@ -83,22 +83,30 @@ impl Fields {
     /// Appends to `rows` those of the `records` at `indexes`. It fails if one is of another table, or was read without these fields.
     pub fn append_rows(&self, records: &Records, indexes: Range<usize>, rows: &mut Vec<u8>) -> Result<()> {
         rows.reserve(indexes.len() * self.row_bytes);
-        for index in indexes {
+        let mut index = indexes.start;
+        for run in records.0.runs(indexes) {
             let lacking = || Error::Invalid(format!("record {index} was not read with these fields"));
-            if records.0.table(index) != self.table.shape().table
-                || records.0.snapshot().history != self.table.1
-            {
+            if run.table() != self.table.shape().table || records.0.snapshot().history != self.table.1 {
                 return Err(lacking());
             }
-            let start = rows.len();
-            if self.parts.is_empty() {
-                rows.extend_from_slice(records.0.field(index, 0..self.row_bytes).ok_or_else(lacking)?);
+            let whole = self.parts.is_empty().then_some((0..self.row_bytes, 0));
+            let parts = self.parts.iter().map(|(field, offset)| (field.range(), *offset)).chain(whole);
+            let parts = parts.map(|(bytes, offset)| Some((run.find(bytes)?, offset)));
+            let parts = parts.collect::<Option<Vec<_>>>().ok_or_else(lacking)?;
+            let (start, count) = (rows.len(), run.bytes.len() / run.stride());
+            if parts == [(0..run.stride(), 0)] && self.row_bytes == run.stride() {
+                rows.extend_from_slice(run.bytes);
+            } else {
+                rows.resize(start + count * self.row_bytes, 0);
+                for (record, row) in
+                    run.bytes.chunks(run.stride()).zip(rows[start..].chunks_mut(self.row_bytes))
+                {
+                    for (bytes, offset) in &parts {
+                        row[*offset..][..bytes.len()].copy_from_slice(&record[bytes.clone()]);
+                    }
+                }
             }
-            rows.resize(start + self.row_bytes, 0);
-            for (field, offset) in &self.parts {
-                let value = records.0.field(index, field.range()).ok_or_else(lacking)?;
-                rows[start + offset..][..value.len()].copy_from_slice(value);
-            }
+            index += count;
         }
         Ok(())
     }

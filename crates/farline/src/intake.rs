@@ -7,7 +7,7 @@ use crate::rpc::Rpc;
 use crate::update::Mistake;
 use crate::{Client, Error, Handover, RecordId, Result, Snapshot, Update, Updates};
 use farline_protocol::Time;
-use farline_protocol::client::{READ_WORDS_MAX, ReadOptions, Selection, Token};
+use farline_protocol::client::{ClientEngine, READ_WORDS_MAX, ReadOptions, Selection, Token};
 use farline_protocol::model::bounded::{BOUNDED_STEPS_MAX, FETCHES_MAX, Receipt};
 use farline_protocol::model::form::{Filled, Form};
 use farline_protocol::model::table::Place;
@@ -19,14 +19,17 @@ use std::sync::Arc;
 
 /// To take a longer update in may last long enough to pass for a stop, unless the watcher is awake.
 const UNWATCHED_STEPS_MAX: usize = 1024;
+/// So many records of any size fit in one read.
+const UNWEIGHED_RECORDS_MAX: usize = READ_WORDS_MAX / (u16::MAX as usize).div_ceil(8);
 
 /// Read sets, one behind the other.
 #[derive(Debug, Default)]
 pub(crate) struct Sets {
     places: Vec<Place>,
-    selection: Option<Selection>,
-    /// Each one's tag, and where it is in `places`.
-    pub rows: Vec<(u64, Range<usize>)>,
+    lengths: Vec<u32>,
+    pub tags: Vec<u64>,
+    /// How many of them the engine has been given, and with how many places.
+    started: (usize, usize),
 }
 
 /// Updates that have been checked.
@@ -116,12 +119,13 @@ impl Client {
         records: impl IntoIterator<Item = RecordId>,
     ) -> Result<()> {
         let mut client = self.in_one_call();
-        let sets = Sets { selection: selection.cloned(), ..client.check_sets([(token.tag, records)])? };
+        let sets = client.check_sets([(token.tag, records)])?;
         if let Some(at) = at {
             client.check_histories([at.0.history])?;
             client.learn_of_restores(&sets.places)?;
         }
-        client.start_reads(token.serial, at, &sets, 0..1);
+        let options = ReadOptions { at: at.map(|at| at.0), selection };
+        client.give_reads(token, |engine, deadline| engine.read_with(token, deadline, &sets.places, options));
         client.spare_sets = sets;
         Ok(())
     }
@@ -134,13 +138,18 @@ impl Client {
     ) -> Result<Sets> {
         let mut sets = std::mem::take(&mut self.spare_sets);
         sets.places.clear();
-        sets.rows.clear();
-        sets.selection = None;
+        sets.lengths.clear();
+        sets.tags.clear();
+        sets.started = (0, 0);
         for (tag, records) in given {
             let start = sets.places.len();
             self.add_places(records, &mut sets.places)?;
-            sets.rows.push((tag, start..sets.places.len()));
-            check_read_words(sets.places[start..].iter().map(|place| place.record_words()).sum())?;
+            let places = &sets.places[start..];
+            if places.len() > UNWEIGHED_RECORDS_MAX {
+                check_read_words(places.iter().map(|place| place.record_words()).sum())?;
+            }
+            sets.lengths.push(places.len() as u32);
+            sets.tags.push(tag);
         }
         self.check_places(sets.places.iter().copied())?;
         Ok(sets)
@@ -161,25 +170,28 @@ impl Client {
         self.check_histories(other)
     }
 
-    /// A row's serial is `first_serial` plus its number.
+    /// Starts the next of the `sets`, up to the row `end`. A row's serial is `first_serial` plus its number.
     #[inline]
-    pub(crate) fn start_reads(
-        &mut self,
-        first_serial: u64,
-        at: Option<Snapshot>,
-        sets: &Sets,
-        rows: Range<usize>,
-    ) {
-        let is_awaited = is_awaited(Token { serial: first_serial, tag: 0 });
-        let lifetime = self.lifetime(is_awaited);
+    pub(crate) fn start_reads(&mut self, first_serial: u64, sets: &mut Sets, end: usize) {
+        let (first, start) = sets.started;
+        let (lengths, tags) = (&sets.lengths[first..end], &sets.tags[first..end]);
+        let places = &sets.places[start..][..lengths.iter().map(|&length| length as usize).sum()];
+        sets.started = (end, start + places.len());
+        let token_of = |row: usize| Token { serial: first_serial + (first + row) as u64, tag: tags[row] };
+        let first_token = Token { serial: first_serial, tag: 0 };
+        self.give_reads(first_token, |engine, deadline| {
+            engine.read_each(token_of, deadline, lengths, places)
+        });
+    }
+
+    /// Lets `give` hand the engine some reads, with their deadline. All are awaited if the `first` is.
+    #[inline]
+    fn give_reads(&mut self, first: Token, give: impl FnOnce(&mut ClientEngine, Time)) {
+        let lifetime = self.lifetime(is_awaited(first));
         let mut driver = self.connection.driver_at(lifetime.start);
-        let options = ReadOptions { at: at.map(|at| at.0), selection: sets.selection.as_ref() };
-        for (serial, (tag, set)) in (first_serial + rows.start as u64..).zip(&sets.rows[rows]) {
-            let token = Token { serial, tag: *tag };
-            driver.engine.read_with(token, lifetime.end, &sets.places[set.clone()], options);
-        }
+        give(&mut driver.engine, lifetime.end);
         // A blocking call polls next, and wakes no other thread for a read.
-        if !is_awaited {
+        if !is_awaited(first) {
             self.connection.have_watched(driver)
         }
     }

@@ -1,7 +1,8 @@
 //! What a read returns.
 
 use crate::{Field, FieldType, Snapshot};
-use farline_protocol::client::Fetched;
+use farline_protocol::client::{Fetched, Run};
+use std::ops::Range;
 
 /// Records from one committed state, in the order they were asked for.
 ///
@@ -32,14 +33,16 @@ impl Records {
     /// Whether the record at `index` is in the table of `field`, and was read with that field.
     #[inline]
     pub fn has_field<T>(&self, index: usize, field: Field<T>) -> bool {
-        self.is_in_table_of(index, field) && self.0.field(index, field.range()).is_some()
+        let run = self.0.run(index, 1);
+        self.is_in_table_of(run, field) && run.find(field.range()).is_some()
     }
 
     /// One field of the record at `index`. It panics if the field belongs to another table, or was not read.
-    #[inline]
+    #[inline(always)]
     pub fn get<T: FieldType>(&self, index: usize, field: Field<T>) -> T::Value<'_> {
-        assert!(self.is_in_table_of(index, field), "record {index} is not in the table of this field");
-        T::decode(self.0.field(index, field.range()).expect("this field is not among those that were read"))
+        let run = self.0.run(index, 1);
+        assert!(self.is_in_table_of(run, field), "record {index} is not in the table of this field");
+        T::decode(&run.bytes[run.find(field.range()).expect("this field is not among those that were read")])
     }
 
     /// Whether all of the record at `index` was read, and not only [some fields](crate::Fields).
@@ -59,8 +62,20 @@ impl Records {
         self.0.words(index)
     }
 
+    /// For the bindings: the whole records at `indexes`, one behind the other, in as few pieces as they lie in.
+    #[doc(hidden)]
     #[inline]
-    fn is_in_table_of<T>(&self, index: usize, field: Field<T>) -> bool {
-        self.0.table(index) == field.shape.table && self.0.snapshot().history == field.history
+    pub fn pieces(&self, indexes: Range<usize>) -> impl Iterator<Item = &[u8]> {
+        self.0.runs(indexes).flat_map(|run| {
+            let bytes = run.whole_bytes().expect("only some fields of these records were read");
+            let [step, used] =
+                if bytes == run.stride() { [run.bytes.len(); 2] } else { [run.stride(), bytes] };
+            run.bytes.chunks(step).map(move |piece| &piece[..used])
+        })
+    }
+
+    #[inline]
+    fn is_in_table_of<T>(&self, run: Run, field: Field<T>) -> bool {
+        run.table() == field.shape.table && self.0.snapshot().history == field.history
     }
 }

@@ -3,9 +3,9 @@
 use crate::driver::Driver;
 use crate::undecided::RestOfCall;
 use crate::{Error, Outcome, Records, Result, Table, UpdateId};
-use farline_protocol::client::{Done, Failure, Token};
+use farline_protocol::client::{Done, DoneQueue, Failure, Token};
 use farline_protocol::model::ids::TableId;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// The most operations that may be submitted and not yet taken as completions.
@@ -61,12 +61,12 @@ impl Completion {
 #[derive(Default)]
 pub(crate) struct Results {
     /// Completions that came while a blocking call was waiting.
-    pub set_aside: VecDeque<Done>,
+    pub set_aside: DoneQueue,
     /// Results for blocking calls, which came while the caller was waiting for another.
     pub awaited: BTreeMap<u64, Done>,
     /// The serials of the rows that a blocking call waits for, and those that are over.
     pub awaited_rows: Range<u64>,
-    pub rows_over: Vec<Done>,
+    pub rows_over: DoneQueue,
     /// What became of the updates that ended as unknown, until the caller asks.
     pub late: BTreeMap<UpdateId, Option<Outcome>>,
     /// For those of them that stand for a call of many steps.
@@ -95,7 +95,7 @@ impl Results {
                 self.set_aside.push_back(done)
             }
             Done::Read(token, _) | Done::Update(token, _) if self.awaited_rows.contains(&token.serial) => {
-                self.rows_over.push(done)
+                self.rows_over.push_back(done)
             }
             Done::Read(token, _) | Done::Update(token, _) | Done::Asked(token, _) => {
                 drop(self.awaited.insert(token.serial, done))

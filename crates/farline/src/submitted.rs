@@ -26,10 +26,12 @@ impl Submitted {
         let mut driver = shared.lock_in_line();
         driver.results.has_news |= driver.engine.has_done() || !driver.results.set_aside.is_empty();
         driver.file_all();
-        let over = std::mem::take(&mut driver.results.set_aside);
+        let mut over = std::mem::take(&mut driver.results.set_aside);
         shared.taken_aside.fetch_add(over.len(), Relaxed);
         let explain = |failure, update| driver.explain(failure, update);
-        over.into_iter().filter_map(|done| Completion::of(done, explain).ok()).collect()
+        std::iter::from_fn(|| over.pop_front())
+            .filter_map(|done| Completion::of(done, explain).ok())
+            .collect()
     }
 
     /// As [`Client::interrupt`], but only for the submitted updates whose tags are chosen. It looks at all that are in flight.

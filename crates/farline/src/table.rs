@@ -47,6 +47,14 @@ impl Table {
         RecordId(self.shape().fully_grown().place(id), self.1)
     }
 
+    /// Names a record for each of `ids`.
+    #[inline]
+    pub(crate) fn each_record(&self, ids: impl Iterator<Item = u64>) -> impl Iterator<Item = RecordId> {
+        // With its own copy of the shape, the loop works out only once what is the same for all.
+        let (shape, history) = (self.shape().fully_grown(), self.1);
+        ids.map(move |id| RecordId(shape.place(id), history))
+    }
+
     /// The field called `name`, which must have type `T`. Any field is [`Untyped`](crate::Untyped).
     pub fn field<T: FieldType>(&self, name: &str) -> Result<Field<T>> {
         let table = self.name();

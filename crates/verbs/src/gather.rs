@@ -145,6 +145,15 @@ impl<'a> Gather<'a> {
         })
     }
 
+    /// The highest of those.
+    pub fn highest_offset(&self) -> Option<u64> {
+        let highest = match self.starts {
+            LineNumbers::Narrow(numbers) => numbers.iter().copied().reduce(u32::max).map(u64::from),
+            LineNumbers::Wide(numbers) => numbers.iter().copied().reduce(u64::max),
+        };
+        highest.map(|number| number.min(u64::MAX / LINE_BYTES) * LINE_BYTES)
+    }
+
     /// The size of a block.
     #[inline]
     pub fn block_words(&self) -> usize {

@@ -376,6 +376,18 @@ impl Region {
         }
     }
 
+    /// The same for the lines at two `distances` from `offset`. They usually share a lock, or are the same.
+    #[inline(always)]
+    pub fn prefetch_both(&self, offset: u64, distances: [u64; 2]) {
+        if let Some(line) = self.lines_from(offset + distances[0]).first() {
+            prefetch(line);
+            prefetch(stripe(line));
+            prefetch(
+                std::ptr::from_ref(line).wrapping_byte_add(distances[1].wrapping_sub(distances[0]) as usize),
+            );
+        }
+    }
+
     /// Backs a range with real memory now, so that its first use does not wait for the kernel.
     ///
     /// It faults the pages in one by one. `MADV_POPULATE_WRITE` would hold the whole process's memory map

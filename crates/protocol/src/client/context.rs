@@ -1,7 +1,7 @@
 //! What the reader, the writer and the RPCs of one client all work with.
 
-use super::fetched::SpareBuffers;
-use super::operation::{Counters, Done, Failure};
+use super::done::DoneQueue;
+use super::operation::{Counters, Failure};
 use crate::Time;
 use crate::map::Map;
 use crate::model::ids::MemberIndex;
@@ -14,7 +14,6 @@ use crate::wire::passing::Call;
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
 use farline_verbs::{Outbox, PATH_CHANGE_MAX, Peer, Tag};
-use std::collections::VecDeque;
 
 /// What the tags of an engine's requests and RPCs say they are for.
 pub mod purpose {
@@ -98,12 +97,11 @@ impl View {
 pub struct Shared {
     pub now: Time,
     pub wake: Time,
-    pub spare_buffers: SpareBuffers,
     /// While looking at deadlines: those up to this one have passed.
     pub passed: Time,
     pub random: fastrand::Rng,
     pub serials: tags::Serials,
-    pub done: VecDeque<Done>,
+    pub done: DoneQueue,
     pub counters: Counters,
     pub stage_times: StageTimes,
     /// Set by whoever has a reason to think that the view is out of date.

@@ -8,6 +8,7 @@ mod closed_bound;
 mod commit;
 mod context;
 mod crowd;
+mod done;
 mod fetched;
 mod first_contact;
 mod lateness;
@@ -22,7 +23,8 @@ mod silences;
 mod standing_in;
 
 pub use commit::CommitStep;
-pub use fetched::{Fetched, READ_WORDS_MAX};
+pub use done::DoneQueue;
+pub use fetched::{Fetched, READ_WORDS_MAX, Run};
 pub use operation::{Counters, Done, Failure, ReadOptions, Token};
 pub use pauses::stops_that_count;
 pub use selection::Selection;
@@ -43,7 +45,6 @@ use crate::wire::tags;
 use context::{Shared, View, purpose};
 use farline_verbs::{BackOff, Fault, Outbox, Tag};
 use pauses::Pauses;
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -85,8 +86,7 @@ impl ClientEngine {
                 passed: Time::ZERO,
                 random: fastrand::Rng::with_seed(seed),
                 serials: tags::Serials::default(),
-                done: VecDeque::new(),
-                spare_buffers: fetched::SpareBuffers::default(),
+                done: DoneQueue::default(),
                 counters: Counters::default(),
                 stage_times: StageTimes::default(),
                 is_view_stale: false,
@@ -195,13 +195,36 @@ impl ClientEngine {
 
     /// The same, with all the options.
     pub fn read_with(&mut self, token: Token, deadline: Time, places: &[Place], options: ReadOptions) {
-        self.shared.stage_times.note_read();
+        self.shared.stage_times.note_reads(1);
         if options.at.zip(self.view.as_ref()).is_some_and(|(at, view)| !view.had_tables_at(at, places)) {
             return self.shared.done.push_back(Done::Read(token, Err(Failure::SnapshotTooOld)));
         }
         match self.refusal(places.iter().copied()) {
             Some(failure) => self.shared.done.push_back(Done::Read(token, Err(failure))),
-            None => self.reader.submit(token, deadline.saturating_sub(self.excused), places, options),
+            None => {
+                let deadline = deadline.saturating_sub(self.excused);
+                self.reader.submit(deadline, options, |_| token, &[places.len() as u32], places);
+            }
+        }
+    }
+
+    /// Reads many sets, each from the latest state. They have these `lengths`, and lie one behind the other in `places`.
+    #[inline]
+    pub fn read_each(
+        &mut self,
+        token_of: impl Fn(usize) -> Token,
+        deadline: Time,
+        lengths: &[u32],
+        mut places: &[Place],
+    ) {
+        if self.refusal(places.iter().copied()).is_none() {
+            self.shared.stage_times.note_reads(lengths.len());
+            let deadline = deadline.saturating_sub(self.excused);
+            return self.reader.submit(deadline, ReadOptions::default(), token_of, lengths, places);
+        }
+        for (row, &length) in lengths.iter().enumerate() {
+            let own = places.split_off(..length as usize).expect("every set has its places");
+            self.read(token_of(row), deadline, own, None);
         }
     }
 
@@ -328,7 +351,7 @@ impl ClientEngine {
     /// The next operation that is over.
     #[inline]
     pub fn next_done(&mut self) -> Option<Done> {
-        Done::take_next(&mut self.shared.done)
+        self.shared.done.pop_front()
     }
 
     /// Whether [`next_done`](Self::next_done) has something.

@@ -6,7 +6,6 @@ use crate::model::ids::TableId;
 use crate::model::update::Outcome;
 use crate::wire::message::Response;
 use crate::wire::snapshot::Snapshot;
-use std::collections::VecDeque;
 
 /// Thousands of operations in flight do not fit the cache, so each pass over them asks for their memory
 /// this many ahead.
@@ -63,17 +62,6 @@ pub enum Done {
     Late(Token, Option<Outcome>),
     /// See [`ask`](super::ClientEngine::ask).
     Asked(Token, Result<Box<Response>, Failure>),
-}
-
-impl Done {
-    /// Takes the first of `queue`, and asks for the memory of one that will follow.
-    #[inline]
-    pub fn take_next(queue: &mut VecDeque<Done>) -> Option<Done> {
-        if let Some(Done::Read(_, Ok(later))) = queue.get(PREFETCH_AHEAD) {
-            later.prefetch();
-        }
-        queue.pop_front()
-    }
 }
 
 /// What an engine has seen so far.

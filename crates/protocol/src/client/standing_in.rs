@@ -1,8 +1,7 @@
 //! What a host needs if a thread of its own drives the engine while the program is away.
 
 use crate::Time;
-use crate::client::{ClientEngine, Done, Token};
-use std::collections::VecDeque;
+use crate::client::{ClientEngine, DoneQueue, Token};
 use std::ops::Range;
 
 impl ClientEngine {
@@ -37,7 +36,7 @@ impl ClientEngine {
     }
 
     /// Takes all the operations that are over, in exchange for an `empty` queue.
-    pub fn swap_done(&mut self, empty: &mut VecDeque<Done>) {
+    pub fn swap_done(&mut self, empty: &mut DoneQueue) {
         assert!(empty.is_empty(), "operations would end twice");
         std::mem::swap(&mut self.shared.done, empty);
     }

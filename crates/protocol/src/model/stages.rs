@@ -94,8 +94,8 @@ impl StageTimes {
     }
 
     #[inline]
-    pub(crate) fn note_read(&mut self) {
-        self.0[READS] += 1.0;
+    pub(crate) fn note_reads(&mut self, count: usize) {
+        self.0[READS] += count as f64;
     }
 
     #[inline]

@@ -139,8 +139,9 @@ impl Shape {
         pairs.saturating_mul(2 * self.slot_bytes())
     }
 
-    /// The extent that one is in after passing over the size of the first so many `times`.
-    #[inline]
+    /// The extent that one is in after passing over the size of the first so many `times`. It is kept out of line, so
+    /// that [`place`](Self::place) is small enough to go in its callers' loops.
+    #[inline(never)]
     fn extent_after(self, times: u64) -> Extent {
         let (scale, rows) = (1 << times.saturating_add(1).ilog2(), self.first_extent().rows);
         let start = self.first_extent_bytes().saturating_mul(scale - 1);

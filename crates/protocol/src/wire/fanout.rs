@@ -10,7 +10,7 @@ const PART_WORDS_MAX: usize = 32 << 10;
 #[derive(Debug, Default)]
 pub struct Part {
     pub member: MemberIndex,
-    /// Its first record, which stands for all in table and size.
+    /// A record that stands for all in table and size.
     pub place: Place,
     pub slot_words: usize,
     /// Where each slot is.
@@ -24,8 +24,8 @@ pub struct Part {
 pub struct Fanout {
     parts: Vec<Part>,
     used: usize,
-    /// For each table seen, and each member, the part that is being filled.
-    filling: Vec<(TableId, Vec<Option<u32>>)>,
+    /// For each table seen, and each member, the part that is being filled, or an index that no part has.
+    filling: Vec<(TableId, Vec<u32>)>,
 }
 
 impl Fanout {
@@ -43,48 +43,54 @@ impl Fanout {
         &self.parts[..self.used]
     }
 
-    pub fn parts_mut(&mut self) -> &mut [Part] {
-        &mut self.parts[..self.used]
-    }
-
     #[inline(always)]
     pub fn push(&mut self, member: MemberIndex, place: Place, offset: u64, item: u32) {
-        let row = self.filling.iter().position(|(table, _)| *table == place.table);
-        let index = match row.and_then(|row| *self.filling[row].1.get(member.index())?) {
-            Some(index) if self.parts[index as usize].has_room() => index as usize,
-            _ => self.start_part(row, member, place),
+        self.of_table(place).push(member, offset, item);
+    }
+
+    /// For pushing many records of the table that has `place`.
+    #[inline(always)]
+    pub fn of_table(&mut self, place: Place) -> OfTable<'_> {
+        let row = self.filling.iter().position(|(table, _)| *table == place.table).unwrap_or_else(|| {
+            self.filling.push((place.table, Vec::new()));
+            self.filling.len() - 1
+        });
+        OfTable { parts: &mut self.parts, used: &mut self.used, filling: &mut self.filling[row].1, place }
+    }
+}
+
+#[derive(Debug)]
+pub struct OfTable<'a> {
+    parts: &'a mut Vec<Part>,
+    used: &'a mut usize,
+    filling: &'a mut Vec<u32>,
+    place: Place,
+}
+
+impl OfTable<'_> {
+    #[inline(always)]
+    pub fn push(&mut self, member: MemberIndex, offset: u64, item: u32) {
+        let index = self.filling.get(member.index()).map_or(usize::MAX, |&index| index as usize);
+        let part = match self.parts.get_mut(index) {
+            Some(part) if part.items.len() * part.slot_words < PART_WORDS_MAX => part,
+            _ => self.start_part(member),
         };
-        let part = &mut self.parts[index];
         part.offsets.push(offset);
         part.items.push(item);
     }
 
     #[cold]
-    fn start_part(&mut self, row: Option<usize>, member: MemberIndex, place: Place) -> usize {
-        let row = row.unwrap_or_else(|| {
-            self.filling.push((place.table, Vec::new()));
-            self.filling.len() - 1
-        });
-        let by_member = &mut self.filling[row].1;
-        by_member.resize(by_member.len().max(member.index() + 1), None);
-        by_member[member.index()] = Some(self.used as u32);
-        if self.used == self.parts.len() {
+    fn start_part(&mut self, member: MemberIndex) -> &mut Part {
+        self.filling.resize(self.filling.len().max(member.index() + 1), u32::MAX);
+        self.filling[member.index()] = *self.used as u32;
+        if *self.used == self.parts.len() {
             self.parts.push(Part::default());
         }
-        let part = &mut self.parts[self.used];
-        part.member = member;
-        part.place = place;
-        part.slot_words = place.slot_words();
+        let part = &mut self.parts[*self.used];
+        *self.used += 1;
+        (part.member, part.place, part.slot_words) = (member, self.place, self.place.slot_words());
         part.offsets.clear();
         part.items.clear();
-        self.used += 1;
-        self.used - 1
-    }
-}
-
-impl Part {
-    #[inline]
-    fn has_room(&self) -> bool {
-        self.items.len() * self.slot_words < PART_WORDS_MAX
+        part
     }
 }

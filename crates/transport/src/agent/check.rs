@@ -47,7 +47,9 @@ pub fn check(
                 check_offsets(items.iter().copied().step_by(words + 1), words, region_bytes)
             }
             Action::CompareAndSwap { offsets, .. } => check_offsets(offsets.iter().copied(), 1, region_bytes),
-            Action::Gather(gather) => check_offsets(gather.offsets(), gather.block_words(), region_bytes),
+            Action::Gather(gather) => {
+                check_offsets(gather.highest_offset().into_iter(), gather.block_words(), region_bytes)
+            }
         }
         .map_err(invalid)?;
         let words = match verb.action {

@@ -10,8 +10,10 @@ use farline_verbs::{Fault, LINE_BYTES, LINE_WORDS, Line, Region};
 use std::ops::Range;
 use std::time::Duration;
 
-/// Memory is prefetched for this many operations at a time, so that their misses in the TLB overlap.
+/// Where each operation takes a lock, memory is prefetched for this many at a time, so that their misses in the TLB overlap.
 const PREFETCH_BURST: usize = 32;
+/// Reading takes none, so it keeps the memory of this many operations on its way all the time.
+const PREFETCH_DISTANCE: usize = 64;
 
 /// The words of one operation, cut at the boundaries of lines.
 #[derive(Clone, Copy)]
@@ -146,29 +148,54 @@ impl Lines {
         let (region, onward_region) = (&*targets[first].region, &*targets[onward].region);
         let tested = gather.chain.map(|chain| chain.line() as u64 * LINE_BYTES);
         let prefetched = [picks[0].offset, tested.unwrap_or(picks[picks.len() - 1].offset)];
-        for offset in prefetching(region, prefetched, gather.offsets()) {
-            let ((region, offset), hops) = gather.follow((region, offset), onward_region);
-            let into = &mut response[position..][..words];
-            if self.dice.read_is_late() || self.all_late {
-                let target = if hops == 0 { first } else { onward };
-                let pick = |line: usize| picks[line].of_block(offset, position);
-                self.read_with_gap((target, region), picks.len(), pick, response);
-            } else if let [only] = picks[..] {
-                only.read(region, offset, into);
-            } else if let pair @ [_, _] = &picks[..] {
-                let first = usize::from(self.dice.coin());
-                pair[first].read(region, offset, into);
-                pair[1 - first].read(region, offset, into);
-            } else {
-                self.dice.order(picks.len()).for_each(|line| picks[line].read(region, offset, into));
+        let offsets = prefetching(region, prefetched, gather.offsets());
+        if let Some(chain) = gather.chain {
+            // The first pointers are followed ahead too. They lead to lines that another core has just written.
+            let prefetch_next = |offset| {
+                let next = chain.hop((region, offset), gather.block_words(), 0, onward_region);
+                next.inspect(|&next| onward_region.prefetch_both(next, prefetched));
+            };
+            for offset in ahead_of(offsets, gather.offsets(), PREFETCH_DISTANCE / 4, prefetch_next) {
+                let (block, hops) = gather.follow((region, offset), onward_region);
+                self.gather_block(if hops == 0 { first } else { onward }, block, &picks, response, position);
+                position += words;
+                all_hops += u64::from(hops);
             }
-            position += words;
-            all_hops += u64::from(hops);
+        } else {
+            for offset in offsets {
+                self.gather_block(first, (region, offset), &picks, response, position);
+                position += words;
+            }
         }
         response[position] = all_hops;
         self.counters.lines_read += (picks.len() * gather.count()) as u64 + all_hops;
         self.counters.reads_shuffled += if picks.len() > 1 { gather.count() as u64 } else { 0 };
         self.picks = picks;
+    }
+
+    /// Reads the `picks` of one block, which is in the region of the `target`.
+    #[inline(always)]
+    fn gather_block(
+        &mut self,
+        target: usize,
+        (region, offset): (&Region, u64),
+        picks: &[Pick],
+        response: &mut [u64],
+        position: usize,
+    ) {
+        let into = &mut response[position..];
+        if self.dice.read_is_late() || self.all_late {
+            let pick = |line: usize| picks[line].of_block(offset, position);
+            self.read_with_gap((target, region), picks.len(), pick, response);
+        } else if let [only] = picks {
+            only.read(region, offset, into);
+        } else if let [_, _] = picks {
+            let first = usize::from(self.dice.coin());
+            picks[first].read(region, offset, into);
+            picks[1 - first].read(region, offset, into);
+        } else {
+            self.dice.order(picks.len()).for_each(|line| picks[line].read(region, offset, into));
+        }
     }
 
     #[cold]
@@ -264,23 +291,28 @@ impl Lines {
 }
 
 /// Yields `offsets`, while the lines at two `distances` from each of those to come are already on their way.
-#[inline]
+#[inline(always)]
 fn prefetching(
     region: &Region,
     distances: [u64; 2],
     offsets: impl Iterator<Item = u64> + Clone,
 ) -> impl Iterator<Item = u64> {
-    let prefetch = move |offset: u64| {
-        region.prefetch(offset + distances[0]);
-        if distances[0].abs_diff(distances[1]) >= LINE_BYTES {
-            region.prefetch(offset + distances[1]);
-        }
-    };
-    let mut ahead = offsets.clone();
-    offsets.enumerate().map(move |(index, offset)| {
-        if index.is_multiple_of(PREFETCH_BURST) {
-            ahead.by_ref().take(PREFETCH_BURST).for_each(prefetch);
-        }
-        offset
+    ahead_of(offsets.clone(), offsets, PREFETCH_DISTANCE, move |offset| {
+        region.prefetch_both(offset, distances)
     })
+}
+
+/// Yields `offsets`, once it has called `prepare` with each of the `same` up to a `distance` further on.
+#[inline(always)]
+fn ahead_of(
+    offsets: impl Iterator<Item = u64>,
+    mut same: impl Iterator<Item = u64>,
+    distance: usize,
+    prepare: impl Fn(u64),
+) -> impl Iterator<Item = u64> {
+    same.by_ref().take(distance).for_each(&prepare);
+    offsets.inspect(
+        #[inline(always)]
+        move |_| same.next().into_iter().for_each(&prepare),
+    )
 }

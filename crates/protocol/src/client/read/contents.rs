@@ -1,51 +1,85 @@
 //! The reads of one round, the buffer that their records share, and their delivery.
+//!
+//! The records lie in the buffer in the order in which they were asked for. So a read's own are one run of memory, and
+//! the round knows each by its index.
 
 use super::added::Added;
+use super::column::{Column, fitting};
 use super::pinning::few_slots;
 use super::policy::ROUND_RECORDS;
-use super::request::Read;
+use super::queue::Queue;
+use super::spares::Spares;
 use crate::Time;
 use crate::client::context::Shared;
-use crate::client::fetched::{Buffer, Entry, Fetched, fetched_words};
-use crate::client::operation::{Done, Token};
+use crate::client::done::Row;
+use crate::client::fetched::{Buffer, Entry};
 use crate::client::selection::Selection;
+use crate::model::ids::MemberIndex;
 use crate::model::table::Place;
 use crate::timing::SNAPSHOT_WAIT_MAX;
-use crate::wire::fanout::Part;
+use crate::wire::fanout::Fanout;
 use crate::wire::snapshot::Snapshot;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// A result may hold so many times the room that its round has needed, which counts as at least a few words.
-const SLACK_FACTOR: usize = 8;
-const FEW_WORDS: usize = 64;
+/// A bit for each record of a round.
+#[derive(Debug, Default)]
+struct Bits(Vec<u64>);
+
+impl Bits {
+    fn reset(&mut self, records: usize, set: impl Iterator<Item = usize>) {
+        self.0.clear();
+        self.0.resize(records.div_ceil(64), 0);
+        set.for_each(|index| self.set(index));
+    }
+
+    #[inline]
+    fn set(&mut self, index: usize) {
+        self.0[index / 64] |= 1 << (index % 64);
+    }
+
+    #[inline]
+    fn has(&self, index: usize) -> bool {
+        self.0[index / 64] >> (index % 64) & 1 == 1
+    }
+
+    #[inline]
+    fn has_any(&self, Range { mut start, end }: Range<usize>) -> bool {
+        while start < end {
+            if start + ((self.0[start / 64] >> (start % 64)).trailing_zeros() as usize)
+                < end.min((start | 63) + 1)
+            {
+                return true;
+            }
+            start = (start | 63) + 1;
+        }
+        false
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Contents {
-    /// Each read, with the index of its first entry.
-    pub reads: Vec<(Read, usize)>,
+    pub reads: Queue,
     /// How many it began with.
     pub reads_taken: usize,
     /// The reads for which the round's state will not do. They leave it each time that it has advanced.
-    pub put_off: Vec<Read>,
-    /// Each entry whose record an earlier one fetches, and that one.
+    pub put_off: Queue,
+    /// Each record that an earlier one fetches, and that one.
     repeats: Vec<(u32, u32)>,
     pub buffer: Buffer,
-    used_words: usize,
-    /// While reads are delivered ahead of others: a bit for each word of the buffer, set where a missing record starts.
-    missing: Vec<u64>,
+    bits: Bits,
 }
 
 impl Contents {
     pub fn begin(&mut self, buffer: Buffer) {
         assert!(self.reads.is_empty(), "a round is reused only when all its reads have left it");
-        self.buffer = buffer;
-        self.buffer.entries.clear();
+        (self.buffer, self.reads_taken) = (buffer, 0);
+        self.repeats.clear();
     }
 
     /// How many records were asked for, counting the reads that have left.
     pub fn records(&self) -> usize {
-        self.buffer.entries.len()
+        self.buffer.records()
     }
 
     /// The words that are wanted of the record at `place`, unless all are.
@@ -60,157 +94,131 @@ impl Contents {
 
     /// Whether the reads that are left could have their slots pinned one by one.
     pub fn has_few_slots(&self) -> bool {
-        few_slots(self.reads.iter().map(|(read, _)| read)).is_some()
+        few_slots(&self.reads).is_some()
     }
 
-    /// Adds a read's records, if there is room for them. Each that has to be fetched goes to `fetch`, with its entry.
+    /// For how many of a column's first reads there is room.
+    pub fn room_for(&self, column: &Column) -> usize {
+        let room = ROUND_RECORDS.saturating_sub(self.records());
+        if column.places.len() <= room {
+            return column.rows.len();
+        }
+        fitting(column.rows.iter().map(|row| row.records), room).0.max(usize::from(self.records() == 0))
+    }
+
+    /// Takes a column. Each record that has to be fetched goes to the `fanout`, for its `source`, with its index as its item.
     #[inline]
-    pub fn add(&mut self, read: &Read, added: &mut Added, mut fetch: impl FnMut(Place, u32)) -> bool {
-        let first = self.records();
-        if first > 0 && first + read.places.len() > ROUND_RECORDS {
-            return false;
+    pub fn add(
+        &mut self,
+        mut column: Column,
+        added: &mut Added,
+        fanout: &mut Fanout,
+        mut source: impl FnMut(Place) -> MemberIndex,
+    ) {
+        let mut end = self.records() as u32;
+        for row in &mut column.rows {
+            (row.first, end) = (end, end + row.records);
         }
-        self.buffer
-            .entries
-            .extend(read.places.iter().map(|&place| Entry::new(place, self.buffer.selection.as_ref())));
         // A longer read would overrun the cells, and pay for each lookup with few finds.
-        let looks_for_repeats = read.places.len() <= Added::CELLS;
-        for (&place, entry) in read.places.iter().zip(first as u32..) {
-            match looks_for_repeats.then(|| added.find_or_note(place, entry)).flatten() {
-                Some(first) => self.repeats.push((entry, first)),
-                None => fetch(place, entry),
+        let looks_for_repeats = column.places.len() <= 2 * Added::CELLS * column.rows.len();
+        let mut rest = &column.places[..];
+        while let Some(&first) = rest.first() {
+            let (start, mut requests) = (self.records() as u32, fanout.of_table(first));
+            let mut record = start;
+            for &place in rest.iter().take_while(|place| place.table == first.table) {
+                match looks_for_repeats.then(|| added.find_or_note(place, record)).flatten() {
+                    Some(earlier) => self.repeats.push((record, earlier)),
+                    None => requests.push(source(place), place.offset, record),
+                }
+                record += 1;
             }
+            rest = &rest[(record - start) as usize..];
+            self.buffer.add(Entry::new(first, self.buffer.selection.as_ref()), (record - start) as usize);
         }
-        true
-    }
-
-    /// Takes the reads that were added, in the same order.
-    pub fn take_reads(&mut self, reads: impl Iterator<Item = Read>) {
-        let mut end = 0;
-        self.reads.extend(reads.map(|read| {
-            let first = end;
-            end += read.places.len();
-            (read, first)
-        }));
-        self.reads_taken = self.reads.len();
-    }
-
-    /// Gives the records room in the order in which they will arrive, so that each response is copied to
-    /// one run of memory. In the order of the reads, nearly every record would miss the cache.
-    pub fn lay_out(&mut self, parts: &mut [Part]) {
-        let (Buffer { entries, words, selection, .. }, mut used_words) = (&mut self.buffer, 0);
-        for part in parts {
-            let record_words = fetched_words(part.place, selection.as_ref());
-            for item in &mut part.items {
-                let entry = std::mem::replace(item, used_words as u32);
-                entries[entry as usize].start = *item;
-                used_words += record_words;
-            }
-        }
-        for (repeat, first) in self.repeats.drain(..) {
-            entries[repeat as usize].start = entries[first as usize].start;
-        }
-        self.missing.resize(used_words.div_ceil(64), 0);
-        self.used_words = used_words;
-        lengthen(words, used_words);
+        self.reads_taken += column.rows.len();
+        self.reads.push_back(column);
     }
 
     /// R13: puts off the reads that did not begin before `until`, in a round that `started` then.
     pub fn put_off_late_reads(&mut self, started: Time, until: Time) {
         if started >= until {
-            let late = self.reads.extract_if(.., |(read, _)| *read.began.get_or_insert(started) >= until);
-            self.put_off.extend(late.map(|(read, _)| read));
+            self.put_off.extend(self.reads.take(|terms| *terms.began.get_or_insert(started) >= until));
         }
     }
 
     /// Whether a read of a chosen state has waited too long.
     pub fn is_overdue(&self, now: Time) -> bool {
-        let mut asked = self.reads.iter().filter_map(|(read, _)| read.asked);
+        let mut asked = self.reads.terms().filter_map(|terms| terms.asked);
         self.is_usual_size() && asked.any(|asked| now > asked + SNAPSHOT_WAIT_MAX)
     }
 
-    /// Delivers the reads that have no record at one of the `missing` starts. Nearly every round has some hot record,
+    /// Gives each repeat what has last come of its record.
+    fn fill_repeats(&mut self) {
+        self.repeats.iter().for_each(|&(repeat, first)| self.buffer.repeat(first as usize, repeat as usize));
+    }
+
+    /// Delivers the reads that have none of the `missing` records. Nearly every round has some hot record,
     /// and most of its reads have none. The larger side keeps the buffer, and the other's records are copied.
     pub fn deliver_settled(
         &mut self,
         shared: &mut Shared,
+        spares: &mut Spares,
         snapshot: Snapshot,
         missing: impl Iterator<Item = u32>,
     ) {
-        let Contents { reads, buffer, missing: bits, .. } = self;
-        bits.fill(0);
-        missing.for_each(|start| bits[start as usize / 64] |= 1 << (start % 64));
-        let entries = |(read, first): &(Read, usize)| &buffer.entries[*first..][..read.places.len()];
-        let is_there = |entry: &Entry| bits[entry.start as usize / 64] >> (entry.start % 64) & 1 == 0;
-        let settled = reads.extract_if(.., |read| entries(read).iter().all(is_there));
-        let mut settled =
-            Vec::from_iter(settled.map(|(read, first)| (read.token, first..first + read.places.len())));
-        if 2 * settled.iter().map(|(_, entries)| entries.len()).sum::<usize>() > buffer.entries.len() {
-            let buffer = Arc::new(Buffer { snapshot, ..self.move_to(shared.spare_buffers.take()) });
-            hand_over(shared, &fitted(&buffer, self.used_words), settled.into_iter());
-            shared.spare_buffers.keep(buffer);
+        let Contents { reads, repeats, buffer, bits, .. } = self;
+        bits.reset(buffer.records(), missing.map(|record| record as usize));
+        for &(repeat, first) in &*repeats {
+            if bits.has(first as usize) {
+                bits.set(repeat as usize);
+            }
+        }
+        let (mut settled, waits) = (Vec::new(), |row: &Row| bits.has_any(row.indexes()));
+        for column in std::mem::take(reads) {
+            if column.rows.iter().all(waits) {
+                reads.push_back(column);
+                continue;
+            }
+            settled.reserve(column.rows.len());
+            reads.push_back(column.with(column.reads().filter(|(row, _)| {
+                waits(row) || {
+                    settled.push(*row);
+                    false
+                }
+            })));
+            spares.keep_places(column.places);
+        }
+        if settled.is_empty() {
             return;
         }
-        let mut copy = Buffer { snapshot, selection: buffer.selection.clone(), ..Buffer::default() };
-        for (_, entries) in &mut settled {
-            let first = copy.entries.len();
-            copy.entries.extend_from_slice(&buffer.entries[entries.clone()]);
-            *entries = first..copy.entries.len();
+        self.fill_repeats();
+        if 2 * settled.iter().map(|row| row.records as usize).sum::<usize>() > self.records() {
+            let buffer = self.move_to(spares.buffer());
+            let buffer = spares.share(buffer, snapshot);
+            shared.done.push_reads(settled, &buffer);
+        } else {
+            let copy = Arc::new(self.buffer.extract(&mut settled, snapshot));
+            shared.done.push_reads(settled, &copy);
         }
-        copy.words.reserve_exact(copy.entries.iter().map(|entry| entry.words().len()).sum());
-        for entry in &mut copy.entries {
-            let words = &buffer.words[entry.words()];
-            entry.start = copy.words.len() as u32;
-            copy.words.extend_from_slice(words);
-        }
-        hand_over(shared, &Arc::new(copy), settled.into_iter());
     }
 
     /// Goes on in another buffer, in which every record keeps its place. Returns the one that it has left.
     fn move_to(&mut self, mut next: Buffer) -> Buffer {
-        next.entries.clone_from(&self.buffer.entries);
-        next.selection.clone_from(&self.buffer.selection);
-        lengthen(&mut next.words, self.used_words);
-        for (read, first) in &self.reads {
-            for entry in &next.entries[*first..][..read.places.len()] {
-                next.words[entry.words()].copy_from_slice(&self.buffer.words[entry.words()]);
-            }
+        let Contents { reads, repeats, buffer, bits, .. } = self;
+        let left = || reads.columns().flat_map(|column| &column.rows).map(Row::indexes);
+        bits.reset(buffer.records(), left().flatten());
+        repeats.retain(|&(repeat, _)| bits.has(repeat as usize));
+        let firsts = repeats.iter().map(|&(_, first)| first as usize..first as usize + 1);
+        next.follow(buffer, left().chain(firsts));
+        std::mem::replace(buffer, next)
+    }
+
+    pub fn deliver(&mut self, shared: &mut Shared, spares: &mut Spares, snapshot: Snapshot) {
+        self.fill_repeats();
+        let buffer = spares.share(std::mem::take(&mut self.buffer), snapshot);
+        for Column { rows, places, .. } in self.reads.drain() {
+            shared.done.push_reads(rows, &buffer);
+            spares.keep_places(places);
         }
-        std::mem::replace(&mut self.buffer, next)
     }
-
-    pub fn deliver(&mut self, shared: &mut Shared, snapshot: Snapshot) -> Arc<Buffer> {
-        let buffer = Arc::new(Buffer { snapshot, ..std::mem::take(&mut self.buffer) });
-        hand_over(
-            shared,
-            &fitted(&buffer, self.used_words),
-            self.reads.drain(..).map(|(read, first)| (read.token, first..first + read.places.len())),
-        );
-        buffer
-    }
-}
-
-/// A result keeps its whole buffer alive. So it gets a copy if it has used little of a spare one.
-fn fitted(buffer: &Arc<Buffer>, used_words: usize) -> Arc<Buffer> {
-    let Buffer { words, entries, snapshot, selection } = &**buffer;
-    if words.capacity() + entries.capacity() <= SLACK_FACTOR * (used_words + entries.len()).max(FEW_WORDS) {
-        return Arc::clone(buffer);
-    }
-    let (words, entries) = (words[..used_words].to_vec(), entries.clone());
-    Arc::new(Buffer { words, entries, snapshot: *snapshot, selection: selection.clone() })
-}
-
-fn lengthen(words: &mut Vec<u64>, least: usize) {
-    if words.is_empty() {
-        *words = vec![0; least];
-    } else if words.len() < least {
-        words.resize(least, 0);
-    }
-}
-
-/// Ends the `reads`, each of which has a range of the buffer's entries.
-#[inline]
-fn hand_over(shared: &mut Shared, buffer: &Arc<Buffer>, reads: impl Iterator<Item = (Token, Range<usize>)>) {
-    let done = |(token, entries)| Done::Read(token, Ok(Fetched::new(Arc::clone(buffer), entries)));
-    shared.done.extend(reads.map(done));
 }

@@ -2,11 +2,17 @@
 //!
 //! R3: each line of which anything is fetched comes with its stamp.
 
+use crate::client::fetched::Buffer;
 use crate::client::selection::Selection;
 use crate::model::slot::{self, STAMP_WORD};
 use farline_verbs::LINE_WORDS;
 use farline_verbs::rules::Rule;
 use smallvec::SmallVec;
+
+const FULL: usize = slot::RECORD_WORDS_PER_LINE;
+
+/// The arguments of [`Excerpt::unpack`].
+type Unpacking<'a> = (&'a [u64], &'a [u32], &'a mut Buffer, u64, &'a mut dyn FnMut(usize, Option<u64>));
 
 /// What is fetched besides the record and its stamps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,21 +66,50 @@ impl Excerpt {
         excerpt
     }
 
-    /// Copies the record out of what was `fetched`, to the start of `room`. Returns its stamp, or `None` if it is torn.
-    #[inline]
-    pub fn unpack(&self, fetched: &[u64], mut room: &mut [u64]) -> Option<u64> {
-        let (stamp, mut agree) = (fetched[STAMP_WORD], true);
-        for run in &self.runs {
-            agree &= fetched[run.stamp] == stamp;
-            let (from, into);
-            (from, (into, room)) = (&fetched[run.record..], room.split_at_mut(run.record_words));
-            // A copy of fixed length takes a fraction of the time.
-            match (into.first_chunk_mut::<{ slot::RECORD_WORDS_PER_LINE }>(), from.first_chunk()) {
-                (Some(into), Some(from)) => *into = *from,
-                _ => into.iter_mut().zip(from).for_each(|(word, &value)| *word = value),
+    /// Copies the records out of the `slots` that were fetched, to their `indexes` in the buffer. Each that is torn or later than
+    /// `floor` is `noted`, by its number among them, with its stamp unless it is torn.
+    pub fn unpack(
+        &self,
+        slots: &[u64],
+        indexes: &[u32],
+        buffer: &mut Buffer,
+        floor: u64,
+        mut note: impl FnMut(usize, Option<u64>),
+    ) {
+        // The commonest forms have loops of their own, since a copy of fixed length takes a fraction of the time.
+        let all = (slots, indexes, buffer, floor, &mut note as &mut dyn FnMut(_, _));
+        let fixed = |run: Run, record_words| Run { record_words, ..run };
+        match self.runs[..] {
+            [only @ Run { record_words: 1, .. }] => self.unpack_by(&[fixed(only, 1)], all),
+            [only @ Run { record_words: 2, .. }] => self.unpack_by(&[fixed(only, 2)], all),
+            [only @ Run { record_words: 3, .. }] => self.unpack_by(&[fixed(only, 3)], all),
+            [only @ Run { record_words: 4, .. }] => self.unpack_by(&[fixed(only, 4)], all),
+            [first @ Run { record_words: FULL, .. }, second @ Run { record_words: FULL, .. }] => {
+                self.unpack_by(&[fixed(first, FULL), fixed(second, FULL)], all)
+            }
+            _ => self.unpack_by(&self.runs, all),
+        }
+    }
+
+    #[inline(always)]
+    fn unpack_by(&self, runs: &[Run], (slots, indexes, buffer, floor, note): Unpacking) {
+        let ((words, start_of), checks_stamps) = (buffer.room(), Rule::R3.holds());
+        for (number, (slot, &index)) in slots.chunks_exact(self.words).zip(indexes).enumerate() {
+            let (stamp, mut agree, mut start) = (slot[STAMP_WORD], true, start_of(index));
+            for run in runs {
+                agree &= slot[run.stamp] == stamp;
+                let (into, from) =
+                    (&mut words[start..][..run.record_words], &slot[run.record..][..run.record_words]);
+                match (into.first_chunk_mut::<FULL>(), from.first_chunk()) {
+                    (Some(into), Some(from)) => *into = *from,
+                    _ => into.iter_mut().zip(from).for_each(|(word, &value)| *word = value),
+                }
+                start += run.record_words;
+            }
+            if (!agree && checks_stamps) || stamp > floor {
+                note(number, (agree || !checks_stamps).then_some(stamp));
             }
         }
-        (agree || !Rule::R3.holds()).then_some(stamp)
     }
 
     pub fn links(&self, fetched: &[u64]) -> Option<u64> {

@@ -1,21 +1,24 @@
 //! Reads. All that are waiting go in one round, which fetches each record once and never waits for a
-//! writer. This file queues the reads, `pace` holds a backlog of them back, and `round` fetches them.
+//! writer. `intake` puts the reads in a `column`, this file queues those, `pace` holds a backlog back, and `round` fetches them.
 //! `lateness` has them wait for an update that a fault has held up for too long, and `vigil` keeps them meanwhile.
 //! `outages` keeps those that need a member which does not serve. `replicas` says where each shard is read, and `laggards`
 //! where else. `pinning` keeps those whose state must be pinned. A round is made of its `contents`, its `state` and its `trip`.
 
 mod added;
+mod column;
 mod contents;
 mod excerpt;
+mod intake;
 mod laggards;
 mod outages;
 mod pace;
 mod patience;
 mod pinning;
 mod policy;
+mod queue;
 mod replicas;
-mod request;
 mod round;
+mod spares;
 mod state;
 mod trip;
 mod unsettled;
@@ -23,9 +26,8 @@ mod vigil;
 mod witnesses;
 
 use super::context::{Shared, View, purpose};
-use super::fetched::Buffer;
 use super::lateness::{Assurance, Lateness};
-use super::operation::{Done, Failure, ReadOptions, Token};
+use super::operation::{Done, Failure, Token};
 use crate::Time;
 use crate::client::rpcs;
 use crate::model::ids::CutNumber;
@@ -35,28 +37,29 @@ use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
 use added::Added;
+use column::{Column, Terms};
 use farline_verbs::{Fault, Outbox};
 use outages::Outages;
 use pace::Pace;
 use pinning::Pinning;
 use policy::{
-    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LINKS_WANTED_FOR, LONG_READ_WORDS,
-    LONG_TRIP, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SHORT_READ_TRIES, SLOW_TRIP,
-    STALLED_TRIP, pause_after,
+    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LINKS_WANTED_FOR, LONG_TRIP,
+    ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SHORT_READ_TRIES, SLOW_TRIP,
+    SPARE_ROUND_RECORDS_MAX, STALLED_TRIP, pause_after,
 };
+use queue::Queue;
 use replicas::Replicas;
-use request::Read;
 use round::{Progress, Round};
-use smallvec::SmallVec;
-use std::collections::VecDeque;
+use spares::Spares;
 use vigil::Vigil;
 
 #[derive(Debug, Default)]
 pub struct Reader {
-    waiting: VecDeque<Read>,
+    waiting: Queue,
     pinning: Vec<Pinning>,
     rounds: Vec<Round>,
     spare_rounds: Vec<Round>,
+    spares: Spares,
     added: Added,
     replicas: Replicas,
     /// No later read can be of an earlier state than this.
@@ -80,40 +83,6 @@ pub struct Reader {
 }
 
 impl Reader {
-    #[inline]
-    pub fn submit(
-        &mut self,
-        token: Token,
-        deadline: Time,
-        places: &[Place],
-        ReadOptions { at, selection }: ReadOptions,
-    ) {
-        let read = Read {
-            token,
-            deadline,
-            places: SmallVec::from_slice(places),
-            selection: selection.cloned(),
-            at,
-            chosen: at.is_some(),
-            is_pinned: at
-                .and_then(|at| at.pinned)
-                .is_some_and(|pin| places.iter().all(|it| pin.covers(it.table))),
-            asked: None,
-            began: None,
-            overtaken: 0,
-        };
-        self.has_undated |= read.chosen;
-        self.first_deadline = self.first_deadline.min(deadline);
-        if at.is_none()
-            && places.len() > SHORT_READ_RECORDS
-            && places.iter().map(|place| place.slot_words()).sum::<usize>() > LONG_READ_WORDS
-        {
-            self.pinning.push(Pinning::of(vec![read]));
-        } else {
-            self.waiting.push_back(read);
-        }
-    }
-
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty()
             && self.rounds.is_empty()
@@ -123,10 +92,10 @@ impl Reader {
     }
 
     pub fn count_stages(&self, census: &mut Census) {
-        let pinning: usize = self.pinning.iter().map(|pinning| pinning.reads.len()).sum();
+        let pinning: usize = self.pinning.iter().map(|pinning| pinning.reads.reads()).sum();
         census[Stage::ReadQueue as usize] =
-            self.waiting.len() + pinning + self.vigil.reads() + self.outages.reads();
-        self.rounds.iter().for_each(|round| census[round.stage() as usize] += round.contents.reads.len());
+            self.waiting.reads() + pinning + self.vigil.reads() + self.outages.reads();
+        self.rounds.iter().for_each(|round| census[round.stage() as usize] += round.contents.reads.reads());
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
@@ -138,28 +107,30 @@ impl Reader {
             .any(|pinning| pinning.rpc.is_some() && now > pinning.next_try + VIEW_STALE_AFTER);
         if self.first_deadline <= passed {
             let mut first = Time::MAX;
-            self.fail(shared, |read| {
-                first = first.min(read.deadline);
-                (read.deadline <= passed).then(|| Failure::TimedOut(trouble.clone()))
+            self.fail(shared, |terms, _| {
+                first = first.min(terms.deadline);
+                (terms.deadline <= passed).then(|| Failure::TimedOut(trouble.clone()))
             });
             self.first_deadline = first;
         }
     }
 
     pub fn fail_unusable(&mut self, shared: &mut Shared, view: &View) {
-        self.fail(shared, |read| view.unusable(read.places.iter().copied()));
+        self.fail(shared, |_, places| view.unusable(places.iter().copied()));
     }
 
-    fn fail(&mut self, shared: &mut Shared, mut failure: impl FnMut(&Read) -> Option<Failure>) {
-        let mut survives = |read: &Read| {
-            failure(read).map(|failure| shared.done.push_back(Done::Read(read.token, Err(failure)))).is_none()
+    fn fail(&mut self, shared: &mut Shared, mut failure: impl FnMut(&Terms, &[Place]) -> Option<Failure>) {
+        let mut survives = |terms: &Terms, token: Token, places: &[Place]| {
+            failure(terms, places)
+                .map(|failure| shared.done.push_back(Done::Read(token, Err(failure))))
+                .is_none()
         };
         self.waiting.retain(&mut survives);
         self.vigil.retain(&mut survives);
         self.outages.retain(&mut survives);
         self.pinning.iter_mut().for_each(|pinning| pinning.reads.retain(&mut survives));
         self.pinning.retain(|pinning| !pinning.reads.is_empty());
-        self.rounds.iter_mut().for_each(|round| round.contents.reads.retain(|(read, _)| survives(read)));
+        self.rounds.iter_mut().for_each(|round| round.contents.reads.retain(&mut survives));
     }
 
     /// Starts everything again, under a new map.
@@ -193,9 +164,9 @@ impl Reader {
         }
         self.vigil.release(shared.now, &self.lateness, &mut self.waiting);
         if self.vigil.has_late_reads() {
-            let is_new = |read: &mut Read| read.at.is_none() && read.began.is_none();
-            while let Some(read) = self.waiting.pop_front_if(is_new) {
-                self.vigil.keep_late(shared.now, read);
+            let is_new = |column: &Column| column.terms.at.is_none() && column.terms.began.is_none();
+            while let Some(column) = self.waiting.pop_front_if(is_new) {
+                self.vigil.keep_late(shared.now, column);
             }
             shared.trouble = "reads wait for updates that have been under way for 2 s".into();
             self.lateness.compare_clocks(shared, view, outbox);
@@ -204,7 +175,7 @@ impl Reader {
     }
 
     fn queue_again(&mut self, round: &mut Round) {
-        round.contents.reads.drain(..).rev().for_each(|(read, _)| self.waiting.push_front(read));
+        self.waiting.prepend(round.contents.reads.drain());
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
@@ -233,14 +204,15 @@ impl Reader {
     pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, updates: usize) {
         self.lateness.forget_if_outrun(shared.now);
         if std::mem::take(&mut self.has_undated) {
-            let chosen = self.waiting.iter_mut().rev().filter(|read| read.chosen);
-            chosen.take_while(|read| read.asked.is_none()).for_each(|read| read.asked = Some(shared.now));
+            let chosen = self.waiting.terms_mut().rev().filter(|terms| terms.chosen);
+            chosen.take_while(|terms| terms.asked.is_none()).for_each(|terms| terms.asked = Some(shared.now));
         }
         self.replicas.choose(shared.now, view);
         let mut index = 0;
         while let Some(round) = self.rounds.get_mut(index) {
-            let progress = round.advance(shared, &mut self.lateness, &mut self.replicas, view, outbox);
-            round.contents.put_off.drain(..).for_each(|read| self.vigil.keep_late(shared.now, read));
+            let progress =
+                round.advance(shared, &mut self.lateness, &mut self.replicas, &mut self.spares, view, outbox);
+            round.contents.put_off.drain().for_each(|column| self.vigil.keep_late(shared.now, column));
             match progress {
                 Progress::UnderWay => index += 1,
                 end => {
@@ -263,17 +235,17 @@ impl Reader {
         }
         while !self.waiting.is_empty() && self.may_start_round(shared) && shared.is_due(self.paused_until) {
             // C7: only the replicas that served in that epoch have saved the slots.
-            let has_lapsed = |read: &Read| {
-                read.has_pinned_slots() && read.at.is_some_and(|at| at.epoch < view.map().epoch)
+            let has_lapsed = |terms: &Terms| {
+                terms.has_pinned_slots() && terms.at.is_some_and(|at| at.epoch < view.map().epoch)
             };
-            if has_lapsed(&self.waiting[0]) {
-                let lapsed = self.waiting.iter_mut().filter(|read| has_lapsed(read));
-                lapsed.for_each(|read| (read.at, read.is_pinned) = (None, false));
+            if has_lapsed(self.waiting.head()) {
+                let lapsed = self.waiting.terms_mut().filter(|terms| has_lapsed(terms));
+                lapsed.for_each(|terms| (terms.at, terms.is_pinned) = (None, false));
             }
             if self.outages.keep_from(view.map(), &self.replicas, &mut self.waiting) {
                 continue;
             }
-            if self.waiting[0].at.is_some_and(|at| at.epoch > view.map().epoch) {
+            if self.waiting.head().at.is_some_and(|at| at.epoch > view.map().epoch) {
                 // Another client took the snapshot, under a map that this one has yet to learn.
                 shared.is_view_stale = true;
                 break;
@@ -281,12 +253,19 @@ impl Reader {
             let Some(reads_max) = self.room(shared, updates) else { break };
             self.replicas.choose(shared.now, view);
             // R13: the round will need this, so the two travel together.
-            if self.waiting[0].at.is_none() && !self.lateness.has_comparison() {
+            if self.waiting.head().at.is_none() && !self.lateness.has_comparison() {
                 self.lateness.compare_clocks(shared, view, outbox);
             }
             let mut round = self.gather(shared, view, reads_max);
-            self.pace.note_round(shared.now, round.contents.reads.len());
-            match round.advance(shared, &mut self.lateness, &mut self.replicas, view, outbox) {
+            self.pace.note_round(shared.now, round.contents.reads.reads());
+            match round.advance(
+                shared,
+                &mut self.lateness,
+                &mut self.replicas,
+                &mut self.spares,
+                view,
+                outbox,
+            ) {
                 Progress::UnderWay => self.rounds.push(round),
                 end => self.finish(shared, view, round, end),
             }
@@ -297,16 +276,15 @@ impl Reader {
     /// C9: has the sequencer find the state for all waiting reads of the latest, since it asks the configuration store.
     /// They cannot join a request that is under way, whose state may be from before they began.
     fn share_a_pin(&mut self) {
-        if self.waiting.iter().all(|read| read.at.is_some()) {
+        if self.waiting.terms().all(|terms| terms.at.is_some()) {
             return;
         }
-        let (latest, fixed): (VecDeque<_>, _) = self.waiting.drain(..).partition(|read| read.at.is_none());
-        self.waiting = fixed;
+        let latest = self.waiting.take(|terms| terms.at.is_none());
         match self.pinning.iter_mut().rfind(|pinning| pinning.is_shared) {
             Some(unsent @ Pinning { rpc: None, .. }) => unsent.reads.extend(latest),
             last => {
                 let next_try = last.map_or(Time::ZERO, |last| last.next_try);
-                self.pinning.push(Pinning { reads: latest.into(), is_shared: true, rpc: None, next_try });
+                self.pinning.push(Pinning { reads: latest, is_shared: true, rpc: None, next_try });
             }
         }
     }
@@ -315,7 +293,7 @@ impl Reader {
     /// Only where trips are long is that wait worth a second round, and only where they stall is it worth more.
     fn may_start_round(&self, shared: &mut Shared) -> bool {
         let mut short =
-            self.rounds.iter().rev().filter(|round| round.is_short_first_trip_for(&self.waiting[0]));
+            self.rounds.iter().rev().filter(|round| round.is_short_first_trip_for(self.waiting.head()));
         self.rounds.len() + self.rounds_withheld < ALL_ROUNDS_IN_FLIGHT
             && self.rounds.iter().filter(|round| !round.is_light()).count() < ROUNDS_IN_FLIGHT
             && match (short.next(), short.next()) {
@@ -327,40 +305,43 @@ impl Reader {
 
     /// How many reads a round may take now, if any. Those of a fixed state gain nothing by waiting.
     fn room(&self, shared: &mut Shared, updates: usize) -> Option<usize> {
-        if updates == 0 || self.waiting[0].at.is_some() {
+        if updates == 0 || self.waiting.head().at.is_some() {
             return Some(usize::MAX);
         }
-        let under_way: usize = self.rounds.iter().map(|round| round.contents.reads.len()).sum();
-        self.pace.room(shared, self.waiting.len(), under_way + shared.done.len() + updates)
+        let under_way: usize = self.rounds.iter().map(|round| round.contents.reads.reads()).sum();
+        self.pace.room(shared, self.waiting.reads(), under_way + shared.done.len() + updates)
     }
 
-    /// Moves the waiting reads of the first one's state up behind it. Otherwise a backlog in which
-    /// states alternate would cost a round for every read. It looks no further than one round could take.
-    fn bring_forward(&mut self, reads_max: usize) {
-        let (at, is_pinned, selection) = self.waiting[0].kind();
-        let selection = selection.cloned();
-        let is_other = |read: &Read| read.kind() != (at, is_pinned, selection.as_ref());
-        let near = self.waiting.len().min(reads_max).min(ROUND_RECORDS);
-        if self.waiting.range(..near).any(is_other) {
-            self.waiting.make_contiguous()[..near].sort_by_key(is_other);
-        }
-    }
-
-    /// Takes the reads at the head of the queue that are of the same state.
+    /// Takes the waiting reads that are of the same state as the first. If it took only those at the head of the queue, a backlog
+    /// in which states alternate would cost a round for every read.
     fn gather(&mut self, shared: &mut Shared, view: &View, reads_max: usize) -> Round {
-        let mut round = self.spare_rounds.pop().unwrap_or_default();
-        self.bring_forward(reads_max);
-        let kind @ (at, _, selection) = self.waiting[0].kind();
-        let buffer = Buffer { selection: selection.cloned(), ..shared.spare_buffers.take() };
-        round.begin(shared, view, at, Assurance { closed: self.closed, until: self.lateness.until }, buffer);
-        round.state.has_pinned_slots = self.waiting[0].has_pinned_slots();
+        let (mut round, head) = (self.spare_rounds.pop().unwrap_or_default(), self.waiting.head().clone());
+        self.waiting.bring_forward(reads_max.min(ROUND_RECORDS));
+        let mut buffer = self.spares.buffer();
+        buffer.selection.clone_from(&head.selection);
+        round.begin(
+            shared,
+            view,
+            head.at,
+            Assurance { closed: self.closed, until: self.lateness.until },
+            buffer,
+        );
+        round.state.has_pinned_slots = head.has_pinned_slots();
         round.wants_links = shared.now < self.links_wanted_until;
         self.added.forget();
-        let fits = |read: &&Read| {
-            read.kind() == kind && round.add(read, view.map(), &self.replicas, &mut self.added)
-        };
-        let count = self.waiting.iter().take(reads_max).take_while(fits).count();
-        round.contents.take_reads(self.waiting.drain(..count));
+        while let Some(mut column) = self.waiting.pop_front_if(|column| column.terms.kind() == head.kind()) {
+            let room = round.contents.room_for(&column).min(reads_max - round.contents.reads_taken);
+            let is_last = room < column.rows.len();
+            if room == 0 {
+                self.waiting.prepend([column]);
+                break;
+            }
+            self.waiting.prepend(is_last.then(|| column.split_off(room)));
+            round.add(column, view.map(), &self.replicas, &mut self.added);
+            if is_last {
+                break;
+            }
+        }
         round.prepare();
         round
     }
@@ -374,30 +355,32 @@ impl Reader {
             Progress::Complete(snapshot) => {
                 self.closed = self.closed.max(snapshot.cut);
                 self.rounds_withheld = self.rounds_withheld.saturating_sub(1);
-                let buffer = round.deliver(shared, snapshot);
-                if !shared.spare_buffers.keep(buffer) {
+                let is_worth_keeping = round.contents.records() <= SPARE_ROUND_RECORDS_MAX;
+                round.deliver(shared, &mut self.spares, snapshot);
+                if !is_worth_keeping {
                     return;
                 }
             }
             Progress::TooOld => {
-                let mut starved = Vec::new();
+                let mut starved = Queue::default();
                 // A pin of their slots costs little, and ends them in two trips however fast the records change.
                 let is_pin_quicker = (has_gone_far_back || shared.now > round.state.started + SLOW_TRIP)
                     && round.contents.has_few_slots();
-                for (mut read, _) in round.contents.reads.drain(..) {
-                    read.overtaken = read.overtaken.saturating_add(1);
+                for mut read in round.contents.reads.drain().flat_map(Column::into_singles) {
+                    read.terms.overtaken = read.terms.overtaken.saturating_add(1);
+                    let Terms { chosen, at, overtaken, .. } = read.terms;
                     shared.trouble = "the records changed faster than they could be read".into();
-                    if read.chosen {
-                        shared.done.push_back(Done::Read(read.token, Err(Failure::SnapshotTooOld)));
-                    } else if read.at.is_none() && is_pin_quicker {
-                        starved.push(read);
+                    if chosen {
+                        shared.done.push_back(Done::Read(read.rows[0].token, Err(Failure::SnapshotTooOld)));
+                    } else if at.is_none() && is_pin_quicker {
+                        starved.push_back(read);
                     } else if round.has_turned_back {
                         // The next try has the links.
                         self.waiting.push_back(read);
-                    } else if read.at.is_some() || read.places.len() > SHORT_READ_RECORDS {
-                        self.pinning.push(Pinning::of(vec![read]));
-                    } else if has_gone_far_back || read.overtaken >= SHORT_READ_TRIES {
-                        starved.push(read);
+                    } else if at.is_some() || read.places.len() > SHORT_READ_RECORDS {
+                        self.pinning.push(Pinning::of(read.into()));
+                    } else if has_gone_far_back || overtaken >= SHORT_READ_TRIES {
+                        starved.push_back(read);
                     } else {
                         self.vigil.keep_overtaken(shared.now, read, round.state.cut);
                     }

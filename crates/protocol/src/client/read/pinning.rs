@@ -1,7 +1,7 @@
 //! Reads that wait for the sequencer to pin a state for them, and what they ask it to pin.
 
 use super::policy::{PINNED_SLOTS_WORDS_MAX, SHORT_READ_RECORDS};
-use super::request::Read;
+use super::queue::Queue;
 use crate::Time;
 use crate::model::metadata::Pin;
 use crate::model::rescued::SlotId;
@@ -10,9 +10,9 @@ use crate::wire::snapshot::Snapshot;
 use std::collections::BTreeSet;
 
 /// The slots of these reads, if they are few enough to be pinned one by one.
-pub fn few_slots<'a>(reads: impl IntoIterator<Item = &'a Read>) -> Option<Vec<SlotId>> {
+pub fn few_slots(reads: &Queue) -> Option<Vec<SlotId>> {
     let (mut slots, mut words) = (BTreeSet::new(), 0);
-    for place in reads.into_iter().flat_map(|read| &read.places) {
+    for place in reads.places() {
         words += if slots.insert((place.table, place.offset)) { place.slot_words() } else { 0 };
         if slots.len() > SHORT_READ_RECORDS && words > PINNED_SLOTS_WORDS_MAX {
             return None;
@@ -23,7 +23,7 @@ pub fn few_slots<'a>(reads: impl IntoIterator<Item = &'a Read>) -> Option<Vec<Sl
 
 #[derive(Debug)]
 pub struct Pinning {
-    pub reads: Vec<Read>,
+    pub reads: Queue,
     /// Whether they are here only because of the map (C9). Otherwise they would outlast any other state.
     pub is_shared: bool,
     pub rpc: Option<u32>,
@@ -31,7 +31,7 @@ pub struct Pinning {
 }
 
 impl Pinning {
-    pub fn of(reads: Vec<Read>) -> Pinning {
+    pub fn of(reads: Queue) -> Pinning {
         Pinning { reads, is_shared: false, rpc: None, next_try: Time::ZERO }
     }
 
@@ -41,12 +41,13 @@ impl Pinning {
         if self.is_shared {
             return Command::Pin(Pin::ALL);
         }
-        let tables = self.reads.iter().flat_map(|read| &read.places).map(|place| place.table);
-        let slots = few_slots(&self.reads).filter(|_| self.reads.iter().all(|read| read.at.is_none()));
+        let tables = self.reads.places().map(|place| place.table);
+        let slots = few_slots(&self.reads).filter(|_| self.reads.terms().all(|terms| terms.at.is_none()));
         slots.map_or_else(|| Command::Pin(Pin::covering(tables)), Command::PinSlots)
     }
 
-    pub fn into_reads_at(self, snapshot: Snapshot) -> impl Iterator<Item = Read> {
-        self.reads.into_iter().map(move |read| Read { at: Some(snapshot), is_pinned: true, ..read })
+    pub fn into_reads_at(mut self, snapshot: Snapshot) -> Queue {
+        self.reads.terms_mut().for_each(|terms| (terms.at, terms.is_pinned) = (Some(snapshot), true));
+        self.reads
     }
 }

@@ -7,6 +7,8 @@ pub const ROUNDS_IN_FLIGHT: usize = 8;
 pub const ALL_ROUNDS_IN_FLIGHT: usize = 64;
 /// A round takes no further read once it has this many records.
 pub const ROUND_RECORDS: usize = 1 << 14;
+/// The arrays of a round that had more are not kept for the next.
+pub const SPARE_ROUND_RECORDS_MAX: usize = 1 << 18;
 /// A read of no more than this tries so often before it has its state pinned, unless a try takes long.
 pub const SHORT_READ_RECORDS: usize = 64;
 pub const SHORT_READ_TRIES: u8 = 3;

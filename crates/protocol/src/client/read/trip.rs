@@ -26,7 +26,7 @@ pub struct Trip {
     pub began: Time,
     /// Members that are asked only how far they are. The trip's requests are these, and then its parts.
     pub probes: Vec<MemberIndex>,
-    /// Its items are entries until the buffer is laid out, and then starts in the buffer.
+    /// Its items are the records' indexes in the round's buffer.
     pub fanout: Fanout,
     /// What each request fetches, until it is answered.
     pub fetches: Vec<Option<Fetch>>,

@@ -10,8 +10,8 @@ pub struct Unsettled {
     pub place: Place,
     /// C7: a version chain stays on one replica.
     pub member: MemberIndex,
-    /// Where the record goes in the buffer.
-    pub start: u32,
+    /// Its index in the round's buffer.
+    pub index: u32,
     pub seen: Seen,
 }
 

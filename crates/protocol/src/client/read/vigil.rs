@@ -3,12 +3,15 @@
 //! A cut is slow when the machines are busy. If these reads went on fetching their records meanwhile, they would keep the
 //! machines busy, and the cut might never end. So one small READ asks for them all.
 
+use super::column::{Column, Terms};
 use super::policy::{WAIT_FOR_A_CUT_MAX, pause_after};
-use super::request::Read;
+use super::queue::Queue;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::lateness::Lateness;
+use crate::client::operation::Token;
 use crate::model::ids::CutNumber;
+use crate::model::table::Place;
 use crate::timing::VIEW_STALE_AFTER;
 use crate::wire::layout::{CONTROL, control};
 use crate::wire::tags::{self, Label};
@@ -18,12 +21,12 @@ use std::collections::VecDeque;
 #[derive(Debug, Default)]
 pub struct Vigil {
     /// R13: these began too late for any state that has been heard of.
-    late: Vec<Read>,
+    late: Queue,
     /// None of those began before this.
     earliest: Time,
-    /// These could not get back to a state, since a later cut had overwritten too much. Each has the moment at which
-    /// it tries again in any case.
-    overtaken: VecDeque<(Read, CutNumber, Time)>,
+    /// These could not get back to a state, since a later cut had overwritten too much. Each is one read, and has the moment at
+    /// which it tries again in any case.
+    overtaken: VecDeque<(Column, CutNumber, Time)>,
     /// The last cut that the sequencer has been seen to close.
     closed: CutNumber,
     /// Since when reads have waited without any leaving.
@@ -39,21 +42,21 @@ impl Vigil {
     }
 
     pub fn reads(&self) -> usize {
-        self.late.len() + self.overtaken.len()
+        self.late.reads() + self.overtaken.len()
     }
 
     pub fn has_late_reads(&self) -> bool {
         !self.late.is_empty()
     }
 
-    pub fn keep_late(&mut self, now: Time, mut read: Read) {
+    pub fn keep_late(&mut self, now: Time, mut column: Column) {
         self.begin(now);
-        let began = *read.began.get_or_insert(now);
+        let began = *column.terms.began.get_or_insert(now);
         self.earliest = if self.late.is_empty() { began } else { self.earliest.min(began) };
-        self.late.push(read);
+        self.late.push_back(column);
     }
 
-    pub fn keep_overtaken(&mut self, now: Time, read: Read, state: CutNumber) {
+    pub fn keep_overtaken(&mut self, now: Time, read: Column, state: CutNumber) {
         self.begin(now);
         self.overtaken.push_back((read, state, now + WAIT_FOR_A_CUT_MAX));
     }
@@ -64,29 +67,29 @@ impl Vigil {
         }
     }
 
-    pub fn retain(&mut self, mut keep: impl FnMut(&Read) -> bool) {
-        self.late.retain(&mut keep);
-        self.overtaken.retain(|(read, ..)| keep(read));
+    pub fn retain(&mut self, keep: &mut impl FnMut(&Terms, Token, &[Place]) -> bool) {
+        self.late.retain(keep);
+        self.overtaken.retain(|(read, ..)| keep(&read.terms, read.rows[0].token, &read.places));
     }
 
     /// Gives all the reads up, since the map has changed.
-    pub fn end(&mut self) -> impl Iterator<Item = Read> + use<> {
+    pub fn end(&mut self) -> impl Iterator<Item = Column> + use<> {
         let Vigil { late, overtaken, .. } = std::mem::take(self);
         late.into_iter().chain(overtaken.into_iter().map(|(read, ..)| read))
     }
 
     /// Puts the reads that need wait no longer at the head of the queue.
-    pub fn release(&mut self, now: Time, lateness: &Lateness, waiting: &mut VecDeque<Read>) {
+    pub fn release(&mut self, now: Time, lateness: &Lateness, waiting: &mut Queue) {
         let mut free = Vec::new();
         if self.earliest < lateness.until {
-            free.extend(self.late.extract_if(.., |read| read.began < Some(lateness.until)));
+            free.extend(self.late.take(|terms| terms.began < Some(lateness.until)));
             self.earliest = lateness.until;
         }
         let is_free =
-            |(_, state, moment): &mut (Read, CutNumber, Time)| *state < self.closed || *moment <= now;
+            |(_, state, moment): &mut (Column, CutNumber, Time)| *state < self.closed || *moment <= now;
         free.extend(std::iter::from_fn(|| self.overtaken.pop_front_if(is_free)).map(|(read, ..)| read));
         self.since = if free.is_empty() { self.since } else { now };
-        free.into_iter().rev().for_each(|read| waiting.push_front(read));
+        waiting.prepend(free);
     }
 
     pub fn watch(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {

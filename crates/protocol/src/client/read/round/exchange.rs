@@ -183,29 +183,26 @@ impl Round {
             self.end = Some(Progress::TooOld);
             return;
         }
-        let mut newest = 0;
-        for (item, (&start, slot)) in part.items.iter().zip(slots.chunks_exact(excerpt.words)).enumerate() {
-            let stamp = excerpt.unpack(slot, &mut self.contents.buffer.words[start as usize..]);
-            if stamp.is_none_or(|stamp| stamp > self.state.floor.0) {
-                if is_back && stamp.is_none() {
-                    // An older version is whole before anything links to it, so this was not one.
-                    self.end = Some(Progress::TooOld);
-                }
-                newest = newest.max(stamp.unwrap_or(0));
-                shared.counters.torn_reads += u64::from(stamp.is_none());
-                let place = Place { offset: part.offsets[item], ..part.place };
-                if (self.may_lack_versions || self.laggards.may_lag) && !is_back {
-                    self.slots.insert(start, place.offset);
-                }
-                let links = if has_links_apart {
-                    Some(rest[item] >> place.lasting_link_shift() << 32)
-                } else {
-                    excerpt.links(slot)
-                };
-                let seen = stamp.map_or(Seen::Torn, |stamp| Seen::Version { stamp, links });
-                self.unsettled.push(Unsettled { place, member: part.member, start, seen });
+        let (mut newest, floor) = (0, self.state.floor.0);
+        excerpt.unpack(slots, &part.items, &mut self.contents.buffer, floor, |item, stamp| {
+            if is_back && stamp.is_none() {
+                // An older version is whole before anything links to it, so this was not one.
+                self.end = Some(Progress::TooOld);
             }
-        }
+            newest = newest.max(stamp.unwrap_or(0));
+            shared.counters.torn_reads += u64::from(stamp.is_none());
+            let (index, place) = (part.items[item], Place { offset: part.offsets[item], ..part.place });
+            if (self.may_lack_versions || self.laggards.may_lag) && !is_back {
+                self.slots.insert(index, place.offset);
+            }
+            let links = if has_links_apart {
+                Some(rest[item] >> place.lasting_link_shift() << 32)
+            } else {
+                excerpt.links(&slots[item * excerpt.words..])
+            };
+            let seen = stamp.map_or(Seen::Torn, |stamp| Seen::Version { stamp, links });
+            self.unsettled.push(Unsettled { place, member: part.member, index, seen });
+        });
         if means == Means::Follow && hops[0] > 0 {
             self.weigh_the_way_back(
                 newest.saturating_sub(self.state.cut.0),

@@ -18,7 +18,7 @@ impl Round {
             {
                 continue;
             }
-            let offset = self.slots[&record.start];
+            let offset = self.slots[&record.index];
             let next = view.metadata.table(record.place.table).and_then(|table| {
                 let replicas = view.map().replicas_for(table.shape.occupant(offset).0, state.cut);
                 replicas.into_iter().skip_while(|&member| member != record.member).nth(1)
@@ -39,7 +39,7 @@ impl Round {
         }
         let state = self.state.cut;
         for fetch in [Fetch::Elsewhere, Fetch::Again, Fetch::Back] {
-            for Unsettled { mut place, mut member, start, seen, .. } in
+            for Unsettled { mut place, mut member, index, seen, .. } in
                 self.unsettled.extract_if(.., |record| record.need(state) == Some(fetch))
             {
                 let mut offset = place.offset;
@@ -54,7 +54,7 @@ impl Round {
                     }
                     _ => {}
                 }
-                self.trip.fanout.push(member, place, offset, start);
+                self.trip.fanout.push(member, place, offset, index);
             }
             self.trip.close_requests(fetch);
         }

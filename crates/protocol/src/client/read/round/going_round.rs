@@ -76,11 +76,11 @@ impl Round {
         self.records_of(request, self.trip.fetches[request] == Some(Fetch::Back)).all(has_other)
     }
 
-    /// Where a request's records go, and their slots. If it `is_back`, its own offsets are those of older versions.
+    /// The indexes of a request's records, and their slots. If it `is_back`, its own offsets are those of older versions.
     fn records_of(&self, request: usize, is_back: bool) -> impl Iterator<Item = (u32, Place)> {
         self.trip.part(request).into_iter().flat_map(move |part| {
-            part.items.iter().zip(&part.offsets).map(move |(&start, &offset)| {
-                (start, Place { offset: if is_back { self.slots[&start] } else { offset }, ..part.place })
+            part.items.iter().zip(&part.offsets).map(move |(&index, &offset)| {
+                (index, Place { offset: if is_back { self.slots[&index] } else { offset }, ..part.place })
             })
         })
     }
@@ -89,10 +89,10 @@ impl Round {
     fn pass_over(&mut self, request: usize, is_back: bool) {
         let (member, mut unsettled) = (self.trip.member(request), std::mem::take(&mut self.unsettled));
         let records = self.records_of(request, is_back);
-        unsettled.extend(records.map(|(start, place)| Unsettled {
+        unsettled.extend(records.map(|(index, place)| Unsettled {
             place,
             member,
-            start,
+            index,
             seen: Seen::Nothing,
         }));
         self.unsettled = unsettled;

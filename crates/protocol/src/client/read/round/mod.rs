@@ -9,6 +9,7 @@ mod follow_up;
 mod going_round;
 
 use super::added::Added;
+use super::column::{Column, Terms};
 use super::contents::Contents;
 use super::laggards::Laggards;
 use super::patience::Patience;
@@ -17,7 +18,7 @@ use super::policy::{
     SHORT_READ_RECORDS, STALLED_TRIP, UNTIMED_TRIPS,
 };
 use super::replicas::Replicas;
-use super::request::Read;
+use super::spares::Spares;
 use super::state::State;
 use super::trip::{Fetch, Trip};
 use super::unsettled::Unsettled;
@@ -34,7 +35,6 @@ use crate::wire::snapshot::Snapshot;
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 /// All the light rounds together may have as many records as the others.
 const ABANDONED_RECORDS_MAX: usize = ROUND_RECORDS * ROUNDS_IN_FLIGHT / ALL_ROUNDS_IN_FLIGHT;
@@ -73,7 +73,7 @@ pub struct Round {
     witnesses: Witnesses,
     /// Whether it reads a replica that was copied after its state, where a chain may end too soon.
     may_lack_versions: bool,
-    /// If so, or if replicas may lag, where the records that were too new lie in their tables, by their places in the buffer.
+    /// If so, or if replicas may lag, where the records that were too new lie in their tables, by their indexes in the buffer.
     slots: BTreeMap<u32, u64>,
     end: Option<Progress>,
 }
@@ -108,11 +108,11 @@ impl Round {
         if self.patience.trips + self.laps == 0 { Stage::FirstTrip } else { Stage::LaterTrips }
     }
 
-    pub fn is_short_first_trip_for(&self, read: &Read) -> bool {
+    pub fn is_short_first_trip_for(&self, terms: &Terms) -> bool {
         self.patience.trips == 0
             && self.delivered_at.is_none()
-            && self.state.at == read.at
-            && self.contents.buffer.selection == read.selection
+            && self.state.at == terms.at
+            && self.contents.buffer.selection == terms.selection
             && self.contents.records() <= ROUND_RECORDS / 2
     }
 
@@ -123,32 +123,26 @@ impl Round {
             || (self.contents.reads.is_empty() && records <= ABANDONED_RECORDS_MAX)
     }
 
-    /// Adds a read's records, if there is room for them.
-    #[inline]
-    pub fn add(&mut self, read: &Read, map: &Map, replicas: &Replicas, added: &mut Added) -> bool {
+    /// Takes a column, for which it has room.
+    pub fn add(&mut self, column: Column, map: &Map, replicas: &Replicas, added: &mut Added) {
         let fanout = &mut self.trip.fanout;
         if !self.state.is_pinned() {
-            return self.contents.add(read, added, |place, entry| {
-                fanout.push(replicas.of(place.shard), place, place.offset, entry)
-            });
+            return self.contents.add(column, added, fanout, |place| replicas.of(place.shard));
         }
-        self.contents.add(read, added, |place, entry| {
+        self.contents.add(column, added, fanout, |place| {
             // C7: a replica that was copied after the snapshot may lack its versions, so another is read if there is one.
-            let is_choosy = self.state.ring(place) != Ring::Recent && Rule::C7.holds();
-            let member = if is_choosy {
-                map.replica_for(place.shard, self.state.cut)
-            } else {
-                map.primary(place.shard)
-            };
-            self.may_lack_versions |= is_choosy && map.replica_since(place.shard, self.state.cut).is_none();
-            fanout.push(member, place, place.offset, entry);
-        })
+            if self.state.ring(place) == Ring::Recent || !Rule::C7.holds() {
+                return map.primary(place.shard);
+            }
+            self.may_lack_versions |= map.replica_since(place.shard, self.state.cut).is_none();
+            map.replica_for(place.shard, self.state.cut)
+        });
     }
 
     /// Called when all reads have been added.
     pub fn prepare(&mut self) {
         let Trip { fanout, probes, .. } = &mut self.trip;
-        self.contents.lay_out(fanout.parts_mut());
+        self.contents.buffer.make_room();
         let unasked = |&member: &MemberIndex| fanout.parts().iter().all(|part| part.member != member);
         probes.extend(self.witnesses.unheard().filter(unasked));
         self.trip.close_requests(Fetch::First);
@@ -160,6 +154,7 @@ impl Round {
         shared: &mut Shared,
         lateness: &mut Lateness,
         replicas: &mut Replicas,
+        spares: &mut Spares,
         view: &View,
         outbox: &mut Outbox,
     ) -> Progress {
@@ -179,11 +174,13 @@ impl Round {
             if self.state.awaits_comparison(shared.now, lateness) && !self.contents.reads.is_empty() {
                 return Progress::UnderWay;
             } else if self.trip.unanswered == 0 {
-                self.plan_next_trip(shared, replicas, view);
-            } else if self.leave_the_late(shared, replicas, view) || self.deliver_early(shared, view.map()) {
+                self.plan_next_trip(shared, replicas, spares, view);
+            } else if self.leave_the_late(shared, replicas, view)
+                || self.deliver_early(shared, spares, view.map())
+            {
                 self.has_news = true;
             } else if std::mem::take(&mut self.has_news) && self.should_hurry(shared.now) {
-                self.hurry(shared, replicas, view);
+                self.hurry(shared, replicas, spares, view);
             } else {
                 return Progress::UnderWay;
             }
@@ -192,7 +189,7 @@ impl Round {
 
     /// While a trip waits for its last few members, delivers the reads that do not. Once the sequencer has answered, the
     /// bound on the state is itself a state that will do, though the rest of the round may come to read an earlier one.
-    fn deliver_early(&mut self, shared: &mut Shared, map: &Map) -> bool {
+    fn deliver_early(&mut self, shared: &mut Shared, spares: &mut Spares, map: &Map) -> bool {
         let most = self.delivered_at.map_or(self.trip.fetches.len() / EARLY_ONE_IN, |before| before * 3 / 4);
         let is_due = self.trip.unanswered <= most
             && !self.witnesses.are_awaited()
@@ -200,7 +197,7 @@ impl Round {
         if is_due {
             self.delivered_at = Some(self.trip.unanswered);
             self.put_off_late_reads();
-            self.deliver_settled(shared, map);
+            self.deliver_settled(shared, spares, map);
         }
         is_due
     }
@@ -219,7 +216,7 @@ impl Round {
 
     /// Follows records up while the trip is under way. R6: the state can only fall, so a version that is too
     /// new already stays so, and a horizon that is at most the present bound has not passed the link followed.
-    fn hurry(&mut self, shared: &mut Shared, replicas: &Replicas, view: &View) {
+    fn hurry(&mut self, shared: &mut Shared, replicas: &Replicas, spares: &mut Spares, view: &View) {
         let is_lap_over = self.trip.fetches[..self.lap_end].iter().all(Option::is_none);
         let before = self.trip.fetches.len();
         self.follow_up(replicas, view);
@@ -229,7 +226,7 @@ impl Round {
             shared.counters.extra_trips += 1;
             self.lap_end = self.trip.fetches.len();
             self.put_off_late_reads();
-            self.deliver_settled(shared, view.map());
+            self.deliver_settled(shared, spares, view.map());
         }
     }
 
@@ -240,7 +237,7 @@ impl Round {
         }
     }
 
-    fn plan_next_trip(&mut self, shared: &mut Shared, replicas: &Replicas, view: &View) {
+    fn plan_next_trip(&mut self, shared: &mut Shared, replicas: &Replicas, spares: &mut Spares, view: &View) {
         assert!(
             self.trip.fetches.iter().all(Option::is_none),
             "a trip is over only when every request has returned"
@@ -264,10 +261,10 @@ impl Round {
         let trips = self.patience.trips;
         let trips_are_long = now >= self.state.started + EARLY_AFTER * trips;
         if trips_are_long && trips <= UNTIMED_TRIPS {
-            self.deliver_settled(shared, view.map());
+            self.deliver_settled(shared, spares, view.map());
         }
         // No other state will do for a read at a pinned one, so only its deadline or the horizon ends it.
-        let is_pinned = self.contents.reads.iter().all(|(read, _)| read.is_pinned);
+        let is_pinned = self.contents.reads.terms().all(|terms| terms.is_pinned);
         if !is_pinned && self.patience.has_run_out(now, || self.contents.is_overdue(now)) {
             self.end = Some(Progress::TooOld);
             return;
@@ -276,7 +273,7 @@ impl Round {
     }
 
     /// Delivers the reads whose records are all as the state has them.
-    fn deliver_settled(&mut self, shared: &mut Shared, map: &Map) {
+    fn deliver_settled(&mut self, shared: &mut Shared, spares: &mut Spares, map: &Map) {
         // A lone read is delivered with its round, and may be far too long to copy.
         if self.contents.reads_taken == 1 {
             return;
@@ -286,15 +283,15 @@ impl Round {
             self.trip.unanswered_requests().chain(self.laggards.doubted.iter().map(|it| it.request));
         let unfetched = requests.filter_map(|request| self.trip.part(request)).flat_map(|part| &part.items);
         let unsettled = self.unsettled.iter().filter(|record| record.need(state).is_some());
-        let missing = unfetched.copied().chain(unsettled.map(|record| record.start));
-        self.contents.deliver_settled(shared, self.state.snapshot(map), missing);
+        let missing = unfetched.copied().chain(unsettled.map(|record| record.index));
+        self.contents.deliver_settled(shared, spares, self.state.snapshot(map), missing);
     }
 
-    pub fn deliver(&mut self, shared: &mut Shared, snapshot: Snapshot) -> Arc<Buffer> {
+    pub fn deliver(&mut self, shared: &mut Shared, spares: &mut Spares, snapshot: Snapshot) {
         assert!(
             self.contents.reads.is_empty() || self.unsettled.is_empty(),
             "a torn or too new record was about to be delivered"
         );
-        self.contents.deliver(shared, snapshot)
+        self.contents.deliver(shared, spares, snapshot);
     }
 }
