@@ -10,10 +10,10 @@ use farline_verbs::{Fault, LINE_BYTES, LINE_WORDS, Line, Region};
 use std::ops::Range;
 use std::time::Duration;
 
-/// Where each operation takes a lock, memory is prefetched for this many at a time, so that their misses in the TLB overlap.
+/// Memory is prefetched for this many operations at a time, so that their misses in the TLB overlap.
 const PREFETCH_BURST: usize = 32;
-/// Reading takes none, so it keeps the memory of this many operations on its way all the time.
-const PREFETCH_DISTANCE: usize = 64;
+/// Reading takes no lock that would wait for a prefetch, so its bursts are longer, and each leaves before the last is read.
+const READ_BURST: usize = 64;
 
 /// The words of one operation, cut at the boundaries of lines.
 #[derive(Clone, Copy)]
@@ -155,7 +155,7 @@ impl Lines {
                 let next = chain.hop((region, offset), gather.block_words(), 0, onward_region);
                 next.inspect(|&next| onward_region.prefetch_both(next, prefetched));
             };
-            for offset in ahead_of(offsets, gather.offsets(), PREFETCH_DISTANCE / 4, prefetch_next) {
+            for offset in ahead_of(offsets, gather.offsets(), 0, prefetch_next) {
                 let (block, hops) = gather.follow((region, offset), onward_region);
                 self.gather_block(if hops == 0 { first } else { onward }, block, &picks, response, position);
                 position += words;
@@ -297,22 +297,25 @@ fn prefetching(
     distances: [u64; 2],
     offsets: impl Iterator<Item = u64> + Clone,
 ) -> impl Iterator<Item = u64> {
-    ahead_of(offsets.clone(), offsets, PREFETCH_DISTANCE, move |offset| {
-        region.prefetch_both(offset, distances)
-    })
+    ahead_of(offsets.clone(), offsets, READ_BURST, move |offset| region.prefetch_both(offset, distances))
 }
 
-/// Yields `offsets`, once it has called `prepare` with each of the `same` up to a `distance` further on.
+/// Yields `offsets`. Before each burst of them, it has called `prepare` with the `same` up to `lead` beyond that burst.
 #[inline(always)]
 fn ahead_of(
     offsets: impl Iterator<Item = u64>,
     mut same: impl Iterator<Item = u64>,
-    distance: usize,
+    lead: usize,
     prepare: impl Fn(u64),
 ) -> impl Iterator<Item = u64> {
-    same.by_ref().take(distance).for_each(&prepare);
-    offsets.inspect(
+    same.by_ref().take(lead).for_each(&prepare);
+    offsets.enumerate().map(
         #[inline(always)]
-        move |_| same.next().into_iter().for_each(&prepare),
+        move |(index, offset)| {
+            if index.is_multiple_of(READ_BURST) {
+                same.by_ref().take(READ_BURST).for_each(&prepare);
+            }
+            offset
+        },
     )
 }

@@ -5,10 +5,12 @@
 use crate::client::fetched::Buffer;
 use crate::client::selection::Selection;
 use crate::model::slot::{self, STAMP_WORD};
-use farline_verbs::LINE_WORDS;
 use farline_verbs::rules::Rule;
+use farline_verbs::{LINE_WORDS, prefetch_all};
 use smallvec::SmallVec;
 
+/// Records of several lines lie too far apart in the buffer for the processor to foresee them.
+const PREFETCHED_AHEAD: usize = 16;
 const FULL: usize = slot::RECORD_WORDS_PER_LINE;
 
 /// The arguments of [`Excerpt::unpack`].
@@ -95,6 +97,9 @@ impl Excerpt {
     fn unpack_by(&self, runs: &[Run], (slots, indexes, buffer, floor, note): Unpacking) {
         let ((words, start_of), checks_stamps) = (buffer.room(), Rule::R3.holds());
         for (number, (slot, &index)) in slots.chunks_exact(self.words).zip(indexes).enumerate() {
+            if let (2.., Some(&later)) = (runs.len(), indexes.get(number + PREFETCHED_AHEAD)) {
+                prefetch_all(&words[start_of(later)..][..runs[0].record_words + runs[1].record_words]);
+            }
             let (stamp, mut agree, mut start) = (slot[STAMP_WORD], true, start_of(index));
             for run in runs {
                 agree &= slot[run.stamp] == stamp;

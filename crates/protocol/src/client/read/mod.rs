@@ -43,8 +43,8 @@ use outages::Outages;
 use pace::Pace;
 use pinning::Pinning;
 use policy::{
-    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LINKS_WANTED_FOR, LONG_TRIP,
-    ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SHORT_READ_TRIES, SLOW_TRIP,
+    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LINKS_WANTED_FOR, LONE_RECORDS_MAX,
+    LONG_TRIP, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SHORT_READ_TRIES, SLOW_TRIP,
     SPARE_ROUND_RECORDS_MAX, STALLED_TRIP, pause_after,
 };
 use queue::Queue;
@@ -329,6 +329,10 @@ impl Reader {
         round.state.has_pinned_slots = head.has_pinned_slots();
         round.wants_links = shared.now < self.links_wanted_until;
         self.added.forget();
+        let is_lone = self.waiting.reads() == 1 && head.at.is_none() && view.laggards_max > 0;
+        if let Some(read) = self.waiting.pop_front_if(|it| is_lone && it.places.len() <= LONE_RECORDS_MAX) {
+            round.add_lone(read, view, &self.replicas, &mut self.added);
+        }
         while let Some(mut column) = self.waiting.pop_front_if(|column| column.terms.kind() == head.kind()) {
             let room = round.contents.room_for(&column).min(reads_max - round.contents.reads_taken);
             let is_last = room < column.rows.len();

@@ -51,6 +51,8 @@ pub const EARLY_ONE_IN: usize = 4;
 /// A GATHER has a longer heading than a READ, and makes up for that from so many records on.
 pub const GATHERED_RECORDS_MIN: usize = 3;
 
+/// A read that has a round to itself, and no more records than this, is sent to as few members as it can be.
+pub const LONE_RECORDS_MAX: usize = 32;
 /// How often the replicas are chosen anew.
 pub const CHOICE_INTERVAL: Duration = Duration::from_millis(100);
 /// A member's usual response time is a mean over about so many responses.

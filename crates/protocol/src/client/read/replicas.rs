@@ -32,6 +32,10 @@ impl Pace {
     }
 }
 
+fn is_about(cost: Duration, least: Duration) -> bool {
+    cost <= least + least / QUICKER_RATIO + QUICKER_BY
+}
+
 #[derive(Debug, Default)]
 pub struct Replicas {
     /// By shard.
@@ -48,6 +52,20 @@ impl Replicas {
     #[inline]
     pub fn of(&self, shard: ShardId) -> MemberIndex {
         self.chosen[shard.index()]
+    }
+
+    /// For a lone read, whose cost is its messages: a replica that is `asked` already, if one is about as quick as the usual.
+    /// Otherwise that, which is asked from now on.
+    pub fn among(&self, view: &View, shard: ShardId, asked: &mut Vec<MemberIndex>) -> MemberIndex {
+        let (usual, serving) = (self.of(shard), view.map().placement(shard).serving());
+        let will_do = |member: &&MemberIndex| {
+            **member == usual || (serving.contains(member) && is_about(self.cost(**member), self.cost(usual)))
+        };
+        // The sequencer comes first in `asked`, and has the most to do.
+        asked.iter().rfind(will_do).copied().unwrap_or_else(|| {
+            asked.push(usual);
+            usual
+        })
     }
 
     /// How long the member has lately taken to respond.
@@ -113,7 +131,7 @@ impl Replicas {
         for (chosen, placement) in self.chosen.iter_mut().zip(&map.shards) {
             let serving = placement.serving().iter();
             let least = serving.clone().map(cost).min().unwrap_or_default();
-            let will_do = |member: &&MemberIndex| cost(member) <= least + least / QUICKER_RATIO + QUICKER_BY;
+            let will_do = |member: &&MemberIndex| is_about(cost(member), least);
             let local = serving.clone().filter(|&&member| Some(member) == view.local_member);
             *chosen = *local.chain(serving).find(will_do).expect("the quickest will do");
         }

@@ -96,7 +96,10 @@ impl Story {
         for (index, record) in set.into_iter().enumerate() {
             let version = hot.filter(|_| record.1 < HOT).unwrap_or(0);
             let expected = Vec::from_iter((0..WIDTHS[record.0]).map(|word| value(version, record, word)));
-            assert_eq!((found.table(index), found.words(index)), (self.tables[record.0].table, &expected[..]));
+            assert_eq!(
+                (found.table(index), found.words(index)),
+                (self.tables[record.0].table, &expected[..])
+            );
         }
     }
 

@@ -123,6 +123,13 @@ impl Round {
             || (self.contents.reads.is_empty() && records <= ABANDONED_RECORDS_MAX)
     }
 
+    /// Takes the one short read of the latest state that it is to have.
+    pub fn add_lone(&mut self, read: Column, view: &View, replicas: &Replicas, added: &mut Added) {
+        let mut asked = Vec::from_iter(self.witnesses.unheard());
+        self.contents
+            .add(read, added, &mut self.trip.fanout, |place| replicas.among(view, place.shard, &mut asked));
+    }
+
     /// Takes a column, for which it has room.
     pub fn add(&mut self, column: Column, map: &Map, replicas: &Replicas, added: &mut Added) {
         let fanout = &mut self.trip.fanout;
