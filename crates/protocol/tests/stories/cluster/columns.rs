@@ -1,5 +1,6 @@
 //! Reads that travel as columns. Each row must end once, with its own records, whatever trouble the others meet.
 
+use super::records::TOKEN;
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, Fetched, Token};
@@ -41,7 +42,8 @@ impl Story {
         let mut story = Story { rig, tables, random, open, serials: 0, acknowledged: 0, is_updating: false };
         for first in (0..RECORDS).step_by(20) {
             story.begin_update(0, first..first + 20);
-            story.rig.await_commit();
+            story.rig.run_until(FAILOVER_MS, |rig| rig.neighbour().has_done());
+            assert!(matches!(story.rig.neighbour().next_done(), Some(Done::Update(_, Ok(Outcome::Committed)))));
         }
         story
     }
@@ -55,7 +57,8 @@ impl Story {
             span: Span::new(8 * word, 8),
             action: Action::Plain(Change::Set),
         }));
-        self.rig.client.update(Token { serial: 0, tag: version }, self.rig.client_now()..Time::MAX, &steps);
+        let now = self.rig.client_now();
+self.rig.neighbour().update(Token { serial: 0, tag: version }, now..Time::MAX, &steps);
     }
 
     fn place(&self, (table, id): (usize, u64)) -> Place {
@@ -109,7 +112,7 @@ impl Story {
             self.begin_update(self.acknowledged + 1, 0..HOT);
         }
         self.rig.run(1);
-        while let Some(done) = self.rig.client.next_done() {
+        while let Some(done) = self.rig.client.next_done().or_else(|| self.rig.neighbour().next_done()) {
             match done {
                 Done::Read(token, Ok(found)) => self.check(token, &found),
                 Done::Update(token, Ok(Outcome::Committed)) => {
@@ -120,14 +123,10 @@ impl Story {
         }
     }
 
-    /// Has the client's reads of slots reach some member late, so that they find newer versions than the others.
+    /// Has the client's requests reach some member late, so that they find newer versions than the others.
     fn delay_a_member(&mut self, members: u16) {
         let late = self.random.u16(1..=members + 2);
-        let reads = |it: &Message| {
-            let Body::Verbs(_, words) = &it.body else { return false };
-            outbox::parse(words).flatten().any(|verb| matches!(verb.action, outbox::Action::Gather(_)))
-        };
-        self.rig.hold(move |it| (it.from, it.to) == (rig::CLIENT, late) && reads(it));
+        self.rig.hold(move |it| (it.from, it.to) == (rig::CLIENT, late));
     }
 }
 
@@ -149,7 +148,8 @@ fn every_row_gets_its_own_records_of_one_state_while_members_are_late_and_one_cr
         story.rig.release();
         (0..FAILOVER_MS).for_each(|_| story.step());
         assert_eq!(story.open.len(), 0);
-        assert!(story.acknowledged > 20 && story.rig.client.counters().extra_trips > 20);
+        let (versions, extra_trips) = (story.acknowledged, story.rig.client.counters().extra_trips);
+assert!(versions > 20 && extra_trips > 20, "{versions} versions, and {extra_trips} extra trips");
     }
 }
 

@@ -117,5 +117,6 @@ fn a_read_needs_the_sequencer_and_any_two_other_witnesses() {
     assert_eq!(value_without(&others[2..]), Some(CLOSED));
     assert_eq!(value_without(&others[..others.len() - 2]), Some(CLOSED));
     assert_eq!(value_without(&others[1..]), None);
+    assert_eq!(Rule::E9.without(|| value_without(&others[1..])), Some(CLOSED));
     assert_eq!(value_without(&[map.sequencer()]), None);
 }
