@@ -58,8 +58,11 @@ impl Replicas {
     /// Otherwise that, which is asked from now on.
     pub fn among(&self, view: &View, shard: ShardId, asked: &mut Vec<MemberIndex>) -> MemberIndex {
         let (usual, serving) = (self.of(shard), view.map().placement(shard).serving());
+        if asked.contains(&usual) {
+            return usual;
+        }
         let will_do = |member: &&MemberIndex| {
-            **member == usual || (serving.contains(member) && is_about(self.cost(**member), self.cost(usual)))
+            serving.contains(member) && is_about(self.cost(**member), self.cost(usual))
         };
         // The sequencer comes first in `asked`, and has the most to do.
         asked.iter().rfind(will_do).copied().unwrap_or_else(|| {

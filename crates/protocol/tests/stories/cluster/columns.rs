@@ -43,7 +43,10 @@ impl Story {
         for first in (0..RECORDS).step_by(20) {
             story.begin_update(0, first..first + 20);
             story.rig.run_until(FAILOVER_MS, |rig| rig.neighbour().has_done());
-            assert!(matches!(story.rig.neighbour().next_done(), Some(Done::Update(_, Ok(Outcome::Committed)))));
+            assert!(matches!(
+                story.rig.neighbour().next_done(),
+                Some(Done::Update(_, Ok(Outcome::Committed)))
+            ));
         }
         story
     }
@@ -58,7 +61,7 @@ impl Story {
             action: Action::Plain(Change::Set),
         }));
         let now = self.rig.client_now();
-self.rig.neighbour().update(Token { serial: 0, tag: version }, now..Time::MAX, &steps);
+        self.rig.neighbour().update(Token { serial: 0, tag: version }, now..Time::MAX, &steps);
     }
 
     fn place(&self, (table, id): (usize, u64)) -> Place {
@@ -134,22 +137,22 @@ self.rig.neighbour().update(Token { serial: 0, tag: version }, now..Time::MAX, &
 fn every_row_gets_its_own_records_of_one_state_while_members_are_late_and_one_crashes() {
     for (seed, members) in (0..).zip([4, 5, 5, 9]) {
         let mut story = Story::new(Rig::going_round(members, Settings::default()), seed);
-        for turn in 0..60 {
+        for turn in 0..100 {
             // The largest fill several rounds.
             let (count, tables) = ([1, 3, 40, 600, 7000][turn % 5], story.random.usize(1..=WIDTHS.len()));
             story.begin_reads(count, tables);
             story.delay_a_member(members);
-            if turn == 44 {
+            if turn == 84 {
                 story.step();
                 story.rig.crash(members);
             }
-            (0..story.random.u8(..14)).for_each(|_| story.step());
+            (0..story.random.u8(..40)).for_each(|_| story.step());
         }
         story.rig.release();
         (0..FAILOVER_MS).for_each(|_| story.step());
         assert_eq!(story.open.len(), 0);
         let (versions, extra_trips) = (story.acknowledged, story.rig.client.counters().extra_trips);
-assert!(versions > 20 && extra_trips > 20, "{versions} versions, and {extra_trips} extra trips");
+        assert!(versions > 20 && extra_trips > 20, "{versions} versions, and {extra_trips} extra trips");
     }
 }
 
