@@ -22,7 +22,7 @@ mod writer;
 
 pub use catalog::{Catalog, Facts};
 pub use feed::Feed;
-pub(crate) use feed::Source;
+pub(crate) use feed::bases::Source;
 pub use files::Files;
 pub use label::{LABEL, Label, Labelled, Labeller, Unlabelled};
 pub use parcel::{Parcel, Report, Sizes};

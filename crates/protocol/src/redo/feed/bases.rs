@@ -3,6 +3,7 @@
 //! The node copies a small piece at a time, between two cuts. So each piece is the state after one cut, no slot is torn,
 //! and the queue has pieces and chunks in the order in which they happened.
 
+use super::progress::Scan;
 use super::{Feed, SYNC_INTERVAL, Tip};
 use crate::Time;
 use crate::map::Map;
@@ -31,36 +32,6 @@ pub struct Source<'a> {
     pub serves: &'a dyn Fn(ShardId) -> bool,
     /// The memory of one of the metadata's tables.
     pub region: &'a dyn Fn(TableId) -> &'a Region,
-}
-
-/// The base that is being written.
-#[derive(Clone, Copy, Debug)]
-struct Scan {
-    shard: ShardId,
-    /// The next slot to copy.
-    table: TableId,
-    row: u64,
-    /// How much log there had been when it began, and how much it has copied.
-    began_at_bytes: u64,
-    copied_bytes: u64,
-    is_renewal: bool,
-}
-
-#[derive(Debug, Default)]
-pub struct Bases {
-    scan: Option<Scan>,
-    next_turn: Time,
-    /// What the pieces take that are in no parcel yet.
-    pub unsent_bytes: usize,
-    /// Once the writer has finished so many parcels, every shard has had a whole base in this run.
-    pub whole_after: Option<u64>,
-    piece: Vec<u8>,
-}
-
-impl Bases {
-    pub fn abandon(&mut self, shard: ShardId) {
-        self.scan.take_if(|scan| scan.shard == shard);
-    }
 }
 
 impl Feed {

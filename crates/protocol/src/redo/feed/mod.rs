@@ -3,9 +3,8 @@
 //!
 //! It runs on the node's own thread, and never waits. If the disk fails or falls behind, every chain ends (P4).
 
-mod bases;
-
-pub use bases::Source;
+pub mod bases;
+mod progress;
 
 use super::catalog::Catalog;
 use super::format::{Kind, Note};
@@ -19,7 +18,7 @@ use crate::model::reach::{CATALOG, Keep, Origin, Reach};
 use crate::model::receipt::Receipt;
 use crate::timing::DISK_LAG_MAX;
 use crate::wire::log::{Chunk, Cursor};
-use bases::Bases;
+use progress::Progress;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +56,7 @@ pub struct Feed {
     log_bytes: u64,
     /// The catalog as its chain has it, and the epoch in which that was last so.
     catalog: (Catalog, Epoch),
-    bases: Bases,
+    bases: Progress,
     /// The cuts up to this one are written even if they change nothing here.
     wanted: CutNumber,
     next_sync: Time,
@@ -84,7 +83,7 @@ impl Feed {
             queue: Queue::default(),
             log_bytes: 0,
             catalog: Default::default(),
-            bases: Bases::default(),
+            bases: Progress::default(),
             wanted: CutNumber(0),
             next_sync: Time::ZERO,
             report: Report::default(),
@@ -270,7 +269,7 @@ impl Feed {
 
     fn begin_run(&mut self) {
         self.tips.clear();
-        (self.run, self.bases) = (self.random.u64(..), Bases::default());
+        (self.run, self.bases) = (self.random.u64(..), Progress::default());
     }
 
     /// Whether chains may begin: not just after a setback, and not behind what had piled up by then.

@@ -1,0 +1,34 @@
+//! How far the bases of one run have come.
+
+use crate::Time;
+use crate::model::ids::{ShardId, TableId};
+
+/// The base that is being written.
+#[derive(Clone, Copy, Debug)]
+pub struct Scan {
+    pub shard: ShardId,
+    /// The next slot to copy.
+    pub table: TableId,
+    pub row: u64,
+    /// How much log there had been when it began, and how much it has copied.
+    pub began_at_bytes: u64,
+    pub copied_bytes: u64,
+    pub is_renewal: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Progress {
+    pub scan: Option<Scan>,
+    pub next_turn: Time,
+    /// What the pieces take that are in no parcel yet.
+    pub unsent_bytes: usize,
+    /// Once the writer has finished so many parcels, every shard has had a whole base in this run.
+    pub whole_after: Option<u64>,
+    pub piece: Vec<u8>,
+}
+
+impl Progress {
+    pub fn abandon(&mut self, shard: ShardId) {
+        self.scan.take_if(|scan| scan.shard == shard);
+    }
+}
