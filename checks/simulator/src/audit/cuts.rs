@@ -10,6 +10,14 @@ use farline_protocol::map::{COPIES, Map};
 use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, NodeId, WriterId};
 use farline_protocol::model::metadata::{Cut, Metadata};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// What is counted when a cut is applied while some member is so far behind.
+const LAGS: [(Duration, &str); 3] = [
+    (Duration::ZERO, "lag: a cut has closed without a member"),
+    (Duration::from_millis(50), "lag: cuts have closed without a member for 50 ms"),
+    (Duration::from_millis(900), "lag: cuts have closed without a member for 900 ms"),
+];
 
 pub type BatchId = (WriterId, Incarnation, BatchNumber);
 
@@ -105,6 +113,8 @@ impl World {
             return Ok(());
         }
         self.cuts.applied = (map.epoch, applied.cut);
+        let lag = self.longest_lag();
+        LAGS.iter().for_each(|&(least, what)| self.stage.diary.add(what, (lag > least).into()));
         let made = self.cuts.made.iter().rfind(|it| (it.epoch, it.cut.number) == self.cuts.applied);
         // Once the store has its number, nothing can take its place.
         let Some(made) = made.filter(|it| self.map_after(it.epoch).is_none()) else { return Ok(()) };
@@ -126,6 +136,21 @@ impl World {
             )),
             None => Ok(()),
         }
+    }
+
+    /// For how long the cuts have gone on without some member that is alive, up to the last that has been applied.
+    fn longest_lag(&self) -> Duration {
+        let (epoch, latest) = self.cuts.applied;
+        let members = self.hosts.values().filter(|host| {
+            host.node.map().is_some_and(|map| {
+                map.epoch == epoch && map.index_of(host.member.id).is_some_and(|it| map.is_active(it))
+            })
+        });
+        let lowest = members.filter_map(|host| host.node.metadata()).map(|it| it.cut).fold(latest, Ord::min);
+        // A cut is made only when the last has closed.
+        let made =
+            self.cuts.made.iter().rev().take_while(|it| it.epoch == epoch && it.cut.number > lowest.next());
+        made.last().map_or(Duration::ZERO, |first| self.stage.now - first.at)
     }
 
     /// The nodes that are alive and can never apply some cut, since all who had one of its posts for them have crashed.
