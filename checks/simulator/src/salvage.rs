@@ -83,6 +83,9 @@ impl World {
                 Request::Salvage { node: coordinator.id, epoch: map.epoch, given_up, spared: Vec::new() };
             let (stranded, may_all_have_lagged) =
                 (Vec::from_iter(self.stranded_nodes()), self.may_all_have_lagged(&map));
+            self.stage
+                .diary
+                .add("operator: has a member whose partners have all crashed", stranded.len() as u64);
             self.watch.stranded.extend(stranded);
             self.insist(coordinator.address, &order, next_look)?;
             if may_all_have_lagged {
