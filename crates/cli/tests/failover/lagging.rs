@@ -8,13 +8,13 @@ use std::time::Duration;
 use farline::Comparison::GreaterOrEqual;
 use farline::{Client, Completion, Outcome, Schema, Table, Type, Update};
 use farline_admin::local::Plan;
+use farline_protocol::timing::PATIENCE;
 use farline_transport::Disorder;
 use rustix::process::Signal;
 
 use crate::common::{SetOnDrop, cluster_with, complete, connect, map, signal};
 use crate::rig::{kill, pids, wait_until_whole};
 
-const NODES: usize = 7;
 /// An update of so many records needs a large place in each inbox.
 const WIDE_RECORDS: u64 = 50_000;
 const HOT_RECORDS: u64 = 4;
@@ -74,7 +74,32 @@ fn keep_pausing(pids: &[u32], times: usize) {
 
 #[test]
 fn no_answer_shows_that_a_member_lags_and_two_crashes_lose_nothing() {
-    let cluster = cluster_with(Plan { nodes: NODES, disorder: Disorder::Harsh, ..Plan::default() });
+    pause_members_and_kill_two(7);
+}
+
+/// The two crashes also take it below eight machines.
+#[test]
+fn nor_does_any_where_cuts_close_without_that_member() {
+    pause_members_and_kill_two(9);
+}
+
+/// The program is away meanwhile, so its heartbeats are the attendant's.
+#[test]
+fn a_writer_that_computes_between_its_calls_keeps_its_session() {
+    let cluster = cluster_with(Plan { nodes: 8, ..Plan::default() });
+    let mut client = connect(&cluster);
+    let table = &client.create_table("idle", &Schema::new().plain("hot", Type::U64), 1).unwrap();
+    let tally = Tally::default();
+    add_if_up_to_date(&mut client, table, 0, &tally);
+    let first = map(cluster.name());
+    thread::sleep(4 * PATIENCE);
+    add_if_up_to_date(&mut client, table, 0, &tally);
+    // A new map, which a busy machine may cause, evicts every writer.
+    assert!(client.counters().late_writes_rejected == 0 || map(cluster.name()).epoch > first.epoch);
+}
+
+fn pause_members_and_kill_two(nodes: usize) {
+    let cluster = cluster_with(Plan { nodes, disorder: Disorder::Harsh, ..Plan::default() });
     let (mut client, schema) = (connect(&cluster), Schema::new().plain("hot", Type::U64));
     let table = &client.create_table("lagging", &schema.counter("wide", Type::U64), WIDE_RECORDS).unwrap();
     let (wide, hot) = (&Tally::default(), &[(); HOT_RECORDS as usize].map(|()| Tally::default()));
@@ -102,14 +127,14 @@ fn no_answer_shows_that_a_member_lags_and_two_crashes_lose_nothing() {
         let pids = pids(&map(cluster.name()));
         keep_pausing(&pids, 100);
         // The sequencer and another die while a third lags.
-        signal(pids[NODES - 1], Signal::STOP);
+        signal(pids[nodes - 1], Signal::STOP);
         thread::sleep(Duration::from_millis(PAUSES_MS.end));
-        kill(&[pids[0], pids[NODES - 2]]);
-        signal(pids[NODES - 1], Signal::CONT);
-        keep_pausing(&[&pids[1..NODES - 2], &pids[NODES - 1..]].concat(), 50);
+        kill(&[pids[0], pids[nodes - 2]]);
+        signal(pids[nodes - 1], Signal::CONT);
+        keep_pausing(&[&pids[1..nodes - 2], &pids[nodes - 1..]].concat(), 50);
     });
 
-    wait_until_whole(cluster.name(), NODES - 2);
+    wait_until_whole(cluster.name(), nodes - 2);
     hot.iter().chain([wide]).for_each(Tally::assert_all_acknowledged);
     wide.check(&mut client, table, "wide", &Vec::from_iter(0..WIDE_RECORDS));
     (0..).zip(hot).for_each(|(id, tally)| tally.check(&mut client, table, "hot", &[id]));

@@ -192,6 +192,9 @@ fn log_opening(shared: &Shared, old: Option<&Map>, map: &Map) {
         map.indexes().filter_map(|it| Some((map.members[it.index()].address, map.cause(it)?.name())));
     let (trailing, members, under_replicated) =
         (trailing.collect::<Vec<_>>(), map.members.len(), map.short_shards());
-    let rebuilding = map.is_rebuilding();
-    tracing::info!(epoch = %map.epoch, members, ?trailing, ?gone, ?joined, under_replicated, rebuilding, "a map has opened");
+    let (rebuilding, may_lag) = (map.is_rebuilding(), map.lagging_max());
+    tracing::info!(epoch = %map.epoch, members, ?trailing, ?gone, ?joined, under_replicated, rebuilding, may_lag, "a map has opened");
+    if old.is_none() && shared.me.waits_for_all && !map.waits_for_all {
+        tracing::warn!("--wait-for-all has no effect, since this cluster was founded without it");
+    }
 }

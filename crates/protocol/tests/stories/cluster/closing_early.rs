@@ -10,6 +10,7 @@ use farline_protocol::model::slot;
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use farline_protocol::wire::layout::{self, CONTROL, control};
 use farline_protocol::wire::message::Command;
+use farline_verbs::sizes::TREE_MIN;
 
 stories! {
     D1: a_new_table_waits_for_every_member,
@@ -175,6 +176,28 @@ fn a_member_that_is_steadily_slow_stays_only_while_a_failover_with_it_is_in_time
         story.rig.run(15_000);
         assert_eq!(story.rig.is_active(slow), stays, "at {lag_ms} ms");
     }
+}
+
+/// Each member in turn of the first branch, of which one is its head.
+#[test]
+fn cuts_that_go_by_a_tree_close_and_settle_whichever_member_lags() {
+    let mut rig = Rig::going_round(TREE_MIN as u16, Settings::default());
+    let (table, witnesses) = (rig.create(RECORDS), rig.witnesses());
+    rig.add(table);
+    let others = Vec::from_iter(rig.hosts.keys().copied().filter(|node| !witnesses.contains(node)));
+    let (mut story, mut added) = (Story { rig, table, others: others.clone(), id: 0 }, 1);
+    for &node in &others[..3] {
+        story.let_lag(&[node]);
+        let (count, _) = story.keep_adding(300);
+        assert!(count > 10 && story.applied(node) < story.applied(witnesses[0]));
+        added += count;
+        story.let_lag(&[]);
+        story.rig.run(200);
+        assert_eq!(story.applied(node), story.applied(witnesses[0]));
+    }
+    assert!(story.rig.delivered.iter().any(|(_, it)| matches!(it, Request::Spread(..))));
+    assert_eq!(story.rig.maps.len(), 1);
+    story.rig.assert_reads(table, added);
 }
 
 #[test]
