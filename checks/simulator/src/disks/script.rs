@@ -54,14 +54,15 @@ impl Fate {
 impl DiskPlan {
     /// The sizes are so small that tables of a few records fill files, renew their bases and overflow the queue.
     pub fn draw(dice: &mut Dice) -> DiskPlan {
+        let queue_bytes = dice.pick(&[16 << 10, 32 << 10, 256 << 10, 4 << 20]);
         DiskPlan {
             sync: Span::rounded(dice.time(micros(200), millis(100))),
             floor_lag: Span(millis(dice.pick(&[300, 1000, 3000, 60_000]))),
             reread: Span(millis(dice.pick(&[1000, 5000, 5000, 86_400_000]))),
             file_bytes: dice.spread(512, 64 << 10),
             frame_bytes: dice.spread(128, 8 << 10) as usize,
-            queue_bytes: dice.spread(64 << 10, 4 << 20) as usize,
-            piece_bytes: dice.spread(256, 16 << 10),
+            queue_bytes: queue_bytes as usize,
+            piece_bytes: dice.spread(256, (queue_bytes / 8).min(16 << 10)),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::script::{DiskFault, DiskPlan, Fate};
 use crate::dice::{Dice, millis};
-use crate::faults::script::{Fault, Script, Span, Step, Victim};
+use crate::faults::script::{Extent, Fault, Script, Span, Step, Victim};
 use crate::plan::{
     CRASHING_SEEDS, DROPPING_SEEDS, GROWING_SEEDS_FROM, HICCUPING_SEEDS, LAGGING_SEEDS, LARGE_SEEDS,
     SIZEABLE_SEEDS, TRAILING_SEEDS,
@@ -33,6 +33,24 @@ fn crashed(step: &Step) -> Option<Victim> {
     Some(*node)
 }
 
+/// One or two nodes crash under load, and most come back with a disk that is not as they left it.
+fn restarts(dice: &mut Dice, node_count: usize) -> Vec<Step> {
+    let mut steps = vec![Step::Wait(Span::rounded(dice.time(millis(1), millis(500))))];
+    for _ in 0..dice.u8(1..=2) {
+        let (node, extent) =
+            (Victim::Node(dice.usize(..node_count)), dice.pick(&[Extent::Node, Extent::Machine]));
+        let fate = (!dice.one_in(4)).then(|| DiskFault::Return(dice.pick(&Fate::ALL)));
+        steps.extend(fate.map(|fault| Step::Strike(Fault::Disk { node, fault })));
+        steps.push(Step::Strike(Fault::Crash {
+            node,
+            extent,
+            lasts: Span::rounded(dice.time(millis(10), millis(7000))),
+        }));
+    }
+    steps.extend([Step::Load, Step::Mend, Step::Load]);
+    steps
+}
+
 impl Script {
     pub(crate) fn draw_with_disks(seed: u64) -> Script {
         let dice = &mut Dice::for_purpose(seed, "disk faults");
@@ -40,10 +58,10 @@ impl Script {
             Script::draw(dice.pick(&RANGES) + dice.u64(..2 * GROWING_SEEDS_FROM));
         plan.disks = Some(DiskPlan::draw(dice));
         let (node_count, one_in, mut steps) = (plan.nodes.len(), dice.pick(&[1, 2, 4]), Vec::new());
-        // With no other fault, nothing at all may happen to the map or to the workers' waits.
-        let has_others = !dice.one_in(6);
+        // Without the other faults, the workers' waits have no excuse at all, unless nodes are restarted in their place.
+        let (has_others, has_restarts) = (!dice.one_in(3), dice.bool());
         for step in others {
-            if let Some(node) = crashed(&step).filter(|_| has_others && dice.one_in(3)) {
+            if let Some(node) = crashed(&step).filter(|_| has_others && dice.bool()) {
                 steps.push(Step::Strike(Fault::Disk {
                     node,
                     fault: DiskFault::Return(dice.pick(&Fate::ALL)),
@@ -57,6 +75,9 @@ impl Script {
                 let node =
                     if dice.one_in(4) { Victim::Sequencer } else { Victim::Node(dice.usize(..node_count)) };
                 steps.push(Step::Strike(Fault::Disk { node, fault: DiskFault::draw(dice) }));
+            }
+            if is_load && !has_others && has_restarts && dice.one_in(one_in) {
+                steps.extend(restarts(dice, node_count));
             }
             // Sprees are short, and a log is renewed and trimmed only under a load that goes on.
             if is_load && dice.one_in(3) {

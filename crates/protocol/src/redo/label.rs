@@ -87,15 +87,16 @@ impl Label {
 
     /// Whether it may take this receipt in the place of its own. One of another cluster means that its own is given up.
     fn admits(&self, receipt: &Receipt) -> bool {
-        self.receipt.as_ref().is_none_or(|own| {
-            own.origin != receipt.origin
-                || (own.number < receipt.number && receipt.number.history >= self.seal)
-        })
+        let is_later = self.receipt.as_ref().is_none_or(|own| own.number < receipt.number);
+        self.is_of_another_cluster(receipt) || (is_later && receipt.number.history >= self.seal)
+    }
+
+    fn is_of_another_cluster(&self, receipt: &Receipt) -> bool {
+        self.receipt.as_ref().is_some_and(|own| own.origin != receipt.origin)
     }
 
     fn with(&self, receipt: &Arc<Receipt>) -> Label {
-        let is_same_cluster = self.receipt.as_ref().is_none_or(|own| own.origin == receipt.origin);
-        let seal = if is_same_cluster { self.seal } else { History::FIRST };
+        let seal = if self.is_of_another_cluster(receipt) { History::FIRST } else { self.seal };
         Label { disk: self.disk, seal, receipt: Some(Arc::clone(receipt)) }
     }
 }
@@ -236,4 +237,78 @@ fn replace(bytes: &[u8], files: &mut dyn Files) -> io::Result<()> {
     files.sync(DRAFT)?;
     files.rename(DRAFT, LABEL)?;
     files.sync_directory()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::ids::{CutNumber, Epoch};
+    use crate::model::receipt::{Claim, Enrolled, Roll};
+
+    /// It must never change, since disks have such files.
+    const SAMPLE: &[u8] = include_bytes!("label-1.sample");
+
+    fn sample() -> Label {
+        let enrolled = |number: u8| Enrolled {
+            disk: DiskId(u64::MAX - u64::from(number)),
+            address: ([10, 0, 0, number], 7411).into(),
+            machine: format!("machine {number}"),
+        };
+        let roll = |count| Roll::from(Vec::from_iter((1..=count).map(enrolled)));
+        let history = History::FIRST.next(5);
+        let receipt = Receipt {
+            origin: 77,
+            number: ReceiptNumber { history, epoch: Epoch(9), carrier: CutNumber(1200) },
+            claim: Claim { cut: Some(CutNumber(1000)), floor: CutNumber(1100) },
+            earlier: vec![(History::FIRST, CutNumber(800))],
+            roll: roll(4),
+            former: roll(3),
+        };
+        Label { disk: enrolled(2).disk, seal: history, receipt: Some(Arc::new(receipt)) }
+    }
+
+    #[test]
+    fn the_sample_of_format_1_is_what_is_written_and_read() {
+        assert_eq!(str::from_utf8(&sample().encode()), str::from_utf8(SAMPLE));
+        assert_eq!(Label::decode(SAMPLE).unwrap(), sample());
+    }
+
+    #[test]
+    fn a_label_is_damaged_if_any_bit_is_flipped_or_any_end_is_missing() {
+        let flipped = (0..8 * SAMPLE.len()).map(|bit| {
+            let mut bytes = SAMPLE.to_vec();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            bytes
+        });
+        for bytes in flipped.chain((0..SAMPLE.len()).map(|length| SAMPLE[..length].to_vec())) {
+            assert!(matches!(Label::decode(&bytes), Err(Unlabelled::Damaged)), "{}", bytes.escape_ascii());
+        }
+    }
+
+    #[test]
+    fn a_later_format_is_not_taken_for_damage() {
+        let later = format!("{MAGIC}2 {:016x}\nanything", checksum(2, "anything"));
+        assert!(matches!(Label::decode(later.as_bytes()), Err(Unlabelled::TooNew(2))));
+    }
+
+    #[test]
+    fn a_label_takes_only_later_receipts_and_none_from_before_its_seal() {
+        let own = sample().receipt.unwrap();
+        let numbered = |history, epoch, carrier| Receipt {
+            number: ReceiptNumber { history, epoch: Epoch(epoch), carrier: CutNumber(carrier) },
+            ..Receipt::clone(&own)
+        };
+        let (first, present) = (History::FIRST, own.number.history);
+        let offers = [
+            numbered(first, 99, 9999),
+            numbered(present, 9, 1200),
+            numbered(present, 9, 1201),
+            numbered(present, 10, 1199),
+            numbered(present.next(0), 1, 1),
+        ];
+        let admitted = |label: Label| offers.each_ref().map(|receipt| label.admits(receipt));
+        assert_eq!(admitted(sample()), [false, false, true, true, true]);
+        assert_eq!(admitted(Label { seal: present.next(0), ..sample() }), [false, false, false, false, true]);
+        assert_eq!(admitted(Label { receipt: None, ..sample() }), [false, true, true, true, true]);
+    }
 }
