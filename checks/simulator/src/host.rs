@@ -5,10 +5,11 @@ use super::network::paths::machine_of;
 use super::stage::{Input, ProcessId, Stage};
 use super::{Violation, config_store};
 use farline_protocol::Time;
-use farline_protocol::map::{Configuration, Member};
+use farline_protocol::map::{Configuration, Map, Member};
 use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::node::{Effect, Node, Settings, StoreCheck};
-use farline_protocol::wire::message::{self, Report, Response};
+use farline_protocol::wire::message::{self, Report, Request, Response};
+use farline_protocol::wire::tail::TailRequest;
 use farline_verbs::outbox::Header;
 use farline_verbs::{Memory, Outbox};
 use std::net::SocketAddr;
@@ -26,6 +27,9 @@ pub struct Host {
     records_applied: u64,
     /// The epoch of the last map that it has sent to the configuration store.
     pub drawn: Epoch,
+    /// When it was last told to copy an epoch's tail, and last asked for a part of one.
+    pub copied_tail_at: Option<Time>,
+    pub gave_tail_at: Option<Time>,
     /// Whether it has been drained.
     pub has_left: bool,
     /// When its lookout next looks at the configuration store.
@@ -66,6 +70,8 @@ impl Host {
             prefaulting_until: Time::ZERO,
             records_applied: 0,
             drawn: Epoch(0),
+            copied_tail_at: None,
+            gave_tail_at: None,
             has_left: false,
             next_look: Time::ZERO,
             wants_store_check: false,
@@ -79,6 +85,21 @@ impl Host {
         config_store::ask(stage, self.id, value);
     }
 
+    /// Whether it lets the readers of this map in.
+    pub fn serves(&self, stage: &Stage, map: &Map) -> bool {
+        stage[self.id].memory.as_ref().is_some_and(|it| it.registry().admits(map.reader_key()))
+    }
+
+    fn note_part_in_tail(&mut self, stage: &Stage, message: &[u64]) {
+        if self.node.map().is_some_and(|map| map.spare_witnesses() > 0 && !self.serves(stage, map)) {
+            match message::decode(message) {
+                Ok(Request::Tail(TailRequest::Copy { .. })) => self.copied_tail_at = Some(stage.now),
+                Ok(Request::Tail(TailRequest::Give { .. })) => self.gave_tail_at = Some(stage.now),
+                _ => {}
+            }
+        }
+    }
+
     /// Takes one turn, and carries out all that the node asks for.
     pub fn run(&mut self, stage: &mut Stage, network: &mut Network) -> Result<(), Violation> {
         while let Some(input) = stage[self.id].inputs.pop_front() {
@@ -86,7 +107,10 @@ impl Host {
                 Input::Response(tag, result) => {
                     self.node.on_response(stage.clock(self.id), tag, result.as_deref().map_err(Clone::clone))
                 }
-                Input::Rpc(rpc, message) => self.node.rpc(rpc, &message),
+                Input::Rpc(rpc, message) => {
+                    self.note_part_in_tail(stage, &message);
+                    self.node.rpc(rpc, &message)
+                }
                 Input::ConfigStore(response) => {
                     let (configuration, restarts) = response.unzip();
                     if let Some(restarts) =

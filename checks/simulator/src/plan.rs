@@ -42,6 +42,8 @@ pub const SIZEABLE_SEEDS: Range<u64> = 20_000_000_000..21_000_000_000;
 /// The seeds whose clusters have 8 to 16 machines, of which some lag by 50 ms to over a second. Crashes strike those that have
 /// what the laggards lack, and the faults of the earlier ranges strike too.
 pub const LAGGING_SEEDS: Range<u64> = 22_000_000_000..23_000_000_000;
+/// Those of them in which most faults crash nodes while an epoch's tail is being applied and copied.
+pub const TAIL_SEEDS: Range<u64> = 22_500_000_000..23_000_000_000;
 /// The seeds whose nodes keep a redo log. Each has the script of some other seed, with faults of the disks woven in.
 pub const DISK_SEEDS: Range<u64> = 30_000_000_000..31_000_000_000;
 /// From so many machines on, a cluster could go round a slow one (journal/going-round.md).

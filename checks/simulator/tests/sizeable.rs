@@ -2,10 +2,11 @@
 
 mod sources;
 
-use farline_simulator::{Detail, LAGGING_SEEDS, SIZEABLE_SEEDS, Script, Summary, run, sweep};
+use farline_simulator::{Detail, LAGGING_SEEDS, SIZEABLE_SEEDS, Script, Summary, TAIL_SEEDS, run, sweep};
 
 const FIXED_SEEDS: usize = 200;
 const FIXED_LAGGING_SEEDS: usize = 120;
+const FIXED_TAIL_SEEDS: usize = 60;
 const NEW_SEEDS: usize = 40;
 
 /// The fixed seeds must make each of these happen several times, or their passing would say little.
@@ -61,6 +62,18 @@ fn the_same_seeds_keep_every_promise_in_clusters_that_wait_for_all() {
 #[test]
 fn members_that_lag_break_no_promise_though_others_crash_meanwhile() {
     require_all_pass(LAGGING_SEEDS.take(FIXED_LAGGING_SEEDS).map(Script::draw));
+}
+
+#[test]
+fn crashes_while_a_tail_is_applied_and_copied_break_no_promise() {
+    let summary = require_all_pass(TAIL_SEEDS.take(FIXED_TAIL_SEEDS).map(Script::draw));
+    let things = [
+        "fault: crash as a member is sent the tail",
+        "fault: crash as the tail is being copied",
+        "logged: applying a tail of several cuts",
+        "logged: copied the tail for the next map",
+    ];
+    require_several_times(&summary, &things);
 }
 
 #[test]

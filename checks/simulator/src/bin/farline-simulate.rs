@@ -16,6 +16,7 @@ struct Arguments {
     /// From 10000000000 the nodes keep stalling, and others crash meanwhile.
     /// From 20000000000 there are 8 to 16 machines, whose posts are spoilt, and which crash as the map changes.
     /// From 22000000000 some of so many lag, and others crash meanwhile. Only these two ranges go round slow machines.
+    /// From 22500000000 most of those crashes come while an epoch's tail is being applied and copied.
     /// From 30000000000 the nodes keep a redo log, on disks that hang, fill, fail, rot and come back old.
     #[arg(required_unless_present = "script")]
     seed: Option<u64>,

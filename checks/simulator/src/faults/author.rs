@@ -228,6 +228,7 @@ impl Author<'_> {
             Kind::CrashDuringChange => self.crash_during_change()?,
             Kind::CrossEight => return self.cross_eight(),
             Kind::Lag => return self.lag(),
+            Kind::CrashOverTail => return self.crash_over_tail(),
             Kind::LagAndCrashTwo => return self.lag_and_crash_two(),
             Kind::LagAndCrashMany => return self.lag_and_crash_many(),
         })

@@ -9,6 +9,7 @@ use crate::stage::Input;
 use crate::world::World;
 use farline_protocol::model::ids::Epoch;
 use farline_protocol::wire::message::{self, Request};
+use farline_protocol::wire::tail::TailRequest;
 use std::time::Duration;
 
 /// By then, whatever has called for a new map has been noticed.
@@ -21,6 +22,8 @@ impl ChangeStep {
             ChangeStep::Sealing => "fault: crash as the first seal arrives",
             ChangeStep::HalfSealed => "fault: crash when half the members are sealed",
             ChangeStep::Settling => "fault: crash as a member is being settled",
+            ChangeStep::Levelling => "fault: crash as a member is sent the tail",
+            ChangeStep::Copying => "fault: crash as the tail is being copied",
             ChangeStep::Drawn => "fault: crash while a map is on its way to the register",
             ChangeStep::Recorded => "fault: crash when a map has just been recorded",
             ChangeStep::HalfOpened => "fault: crash when half the members have opened a map",
@@ -56,14 +59,14 @@ impl World {
             let mut inputs = self.hosts.keys().flat_map(|&id| &self.stage[id].inputs);
             inputs.any(|input| matches!(input, Input::Rpc(_, words) if message::decode(words).is_ok_and(|it| is_meant(&it))))
         };
-        let serves = |host: &Host| {
-            self.stage[host.id].memory.as_ref().is_some_and(|it| it.registry().admits(map.reader_key()))
-        };
+        let serves = |host: &Host| host.serves(&self.stage, map);
         match step {
             ChangeStep::Claimed => is_claimed,
             ChangeStep::Sealing => is_claimed && is_arriving(|it| matches!(it, Request::Seal { .. })),
             ChangeStep::HalfSealed => is_claimed && is_half(&|host| !serves(host)),
             ChangeStep::Settling => is_claimed && is_arriving(|it| matches!(it, Request::Settle { .. })),
+            ChangeStep::Levelling => is_arriving(|it| matches!(it, Request::Tail(TailRequest::Take { .. }))),
+            ChangeStep::Copying => self.hosts.values().any(|host| host.gave_tail_at == Some(self.stage.now)),
             ChangeStep::Drawn => {
                 self.hosts.values().any(|host| host.drawn == self.config_store.holds.proposed) && is_claimed
             }

@@ -1,7 +1,9 @@
 //! Who has a role now. This is all that the faults know of a map.
 
+use crate::host::Host;
 use crate::stage::ProcessId;
 use crate::world::World;
+use farline_protocol::Time;
 use farline_protocol::map::COPIES;
 
 impl World {
@@ -9,6 +11,11 @@ impl World {
     pub(super) fn sequencer(&self) -> Option<ProcessId> {
         let map = self.config_store.holds.map()?;
         self.process_of(&map.members[map.sequencer().index()])
+    }
+
+    /// The live node that has done something last.
+    pub(super) fn last_to(&self, moment: fn(&Host) -> Option<Time>) -> Option<ProcessId> {
+        self.hosts.values().filter_map(|host| Some((moment(host)?, host.id))).max().map(|(_, id)| id)
     }
 
     /// One that runs, since those that lag have stored less.

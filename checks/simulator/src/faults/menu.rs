@@ -4,8 +4,8 @@
 use crate::dice::Dice;
 use crate::plan::{
     CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, LAGGING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS,
-    OVERLOADED_SEEDS, RACING_SEEDS, SIZEABLE_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
-    has_hiccups,
+    OVERLOADED_SEEDS, RACING_SEEDS, SIZEABLE_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TAIL_SEEDS,
+    TRAILING_SEEDS, has_hiccups,
 };
 
 /// A kind of fault.
@@ -72,6 +72,8 @@ pub enum Kind {
     Lag,
     /// Meanwhile two crash that have a change which those lack, at once or during the change of map.
     LagAndCrashTwo,
+    /// A member is left out with updates that it lacks, and others crash as those are applied and copied.
+    CrashOverTail,
     /// Meanwhile three or more crash, up to nearly all.
     LagAndCrashMany,
 }
@@ -183,6 +185,7 @@ pub fn draw(seed: u64, dice: &mut Dice) -> Vec<Kind> {
     } else if LAGGING_SEEDS.contains(&seed) {
         menu.extend((0..2 * count).map(|_| dice.pick(Kind::ON_LAGGING_CLUSTERS)));
         menu.extend((0..count).map(|_| dice.pick(Kind::OF_EARLIER_RANGES)));
+        menu.extend(vec![Kind::CrashOverTail; if TAIL_SEEDS.contains(&seed) { 8 * count } else { 0 }]);
         // These wait for a calm too.
         menu.iter_mut()
             .filter(|it| {

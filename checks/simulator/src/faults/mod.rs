@@ -166,6 +166,8 @@ impl World {
             Victim::Coordinator => self.process_of_node(self.config_store.holds.coordinator),
             Victim::KeeperOfUnsettled => self.keepers_of_unsettled().first().copied(),
             Victim::BackerOfUnsettled => self.keepers_of_unsettled().pop(),
+            Victim::CopierOfTail => self.last_to(|host| host.copied_tail_at),
+            Victim::SourceOfTail => self.last_to(|host| host.gave_tail_at),
             Victim::Witness => self.witness(),
         }
         .filter(|id| self.hosts.contains_key(id))

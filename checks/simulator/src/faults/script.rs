@@ -103,6 +103,10 @@ pub enum Victim {
     KeeperOfUnsettled,
     /// The same, by preference one that has only the change.
     BackerOfUnsettled,
+    /// The new holder that was last told to copy an epoch's tail.
+    CopierOfTail,
+    /// The old holder that was last asked for a part of one.
+    SourceOfTail,
     /// A witness that is alive, other than the sequencer.
     Witness,
 }
@@ -235,6 +239,8 @@ pub enum ChangeStep {
     Sealing,
     HalfSealed,
     Settling,
+    Levelling,
+    Copying,
     Drawn,
     Recorded,
     HalfOpened,
@@ -242,9 +248,15 @@ pub enum ChangeStep {
 }
 
 impl ChangeStep {
+    /// Those that any change has.
     pub const ALL: [ChangeStep; 8] = {
         use ChangeStep::*;
         [Claimed, Sealing, HalfSealed, Settling, Drawn, Recorded, HalfOpened, Serving]
+    };
+    /// The steps at which an epoch's tail is in fewer hands than it will be. The first two are only in such an epoch.
+    pub const OVER_A_TAIL: [ChangeStep; 5] = {
+        use ChangeStep::*;
+        [Levelling, Copying, Copying, Drawn, Recorded]
     };
 }
 

@@ -3,6 +3,7 @@
 use super::Author;
 use crate::dice::{micros, millis};
 use crate::faults::script::{ChangeStep, Extent, Fault, Illness, Mishap, Moment, Span, Step, Victim};
+use farline_protocol::map::COPIES;
 use std::time::Duration;
 
 /// The least lag, and the most. A member that is silent for longer may be taken for lost.
@@ -39,6 +40,36 @@ impl Author<'_> {
             } else {
                 Fault::Crash { node, extent, lasts }
             }));
+        }
+        None
+    }
+
+    /// The member that is left out only stands still, so two others may crash.
+    pub(super) fn crash_over_tail(&mut self) -> Option<Fault> {
+        let (node, lasts) = (Victim::Node(self.some_node()?), self.span(millis(1200), millis(3000)));
+        let illness = self.dice.pick(&[Illness::Paused, Illness::Stuck]);
+        let mut crashes = if self.crashes == 0 { self.dice.usize(1..COPIES) } else { 0 };
+        if !self.can_spare_a_machine() {
+            return None;
+        }
+        let node = self.note_hurt(node, lasts);
+        self.steps.extend([Step::Load, Step::Strike(Fault::Sicken { node, illness, lasts }), Step::Load]);
+        if self.dice.bool() {
+            // Others then lag when it is found late.
+            self.wait(millis(700), millis(950));
+            self.fall_behind()?;
+            self.steps.push(Step::Load);
+        }
+        let (extent, lasts) = (self.dice.pick(&[Extent::Node, Extent::Machine]), self.duration());
+        while crashes > 0 {
+            use Victim::{Coordinator, CopierOfTail, KeeperOfUnsettled, SourceOfTail};
+            let count = self.dice.usize(1..=crashes);
+            let mut victim = || self.dice.pick(&[Coordinator, CopierOfTail, SourceOfTail, KeeperOfUnsettled]);
+            let nodes = Vec::from_iter((0..count).map(|_| victim()));
+            nodes.iter().for_each(|&node| _ = self.note_hurt(node, lasts));
+            (crashes, self.crashes) = (crashes - count, self.crashes + count);
+            let step = self.dice.pick(&ChangeStep::OVER_A_TAIL);
+            self.steps.push(Step::Strike(Fault::CrashDuringChange { step, nodes, extent, lasts }));
         }
         None
     }

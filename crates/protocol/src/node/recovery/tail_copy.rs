@@ -225,6 +225,12 @@ impl TailCopies {
         if errands.is_empty() || !unanswered.is_empty() {
             let response =
                 if errands.is_empty() { TailResponse::Copied } else { TailResponse::Unanswered(unanswered) };
+            if errands.is_empty() {
+                let copies = || self.whole.values();
+                let bytes: usize = copies().flat_map(|it| &it.chunks).map(|chunk| chunk.bytes.len()).sum();
+                let images: usize = copies().flat_map(|it| &it.images).map(Vec::len).sum();
+                tracing::info!(shards = self.whole.len(), bytes, images, "copied the tail for the next map");
+            }
             shared.respond(*rpc, &Response::Tail(response));
             self.order = None;
             return;
