@@ -189,6 +189,16 @@ impl Plan {
         plan
     }
 
+    /// The same with six more machines if it has fewer than eight, and not waiting for all.
+    pub fn going_round(mut self) -> Plan {
+        let machines = self.nodes.iter().map(|machine| machine.0 + 1).max().unwrap_or(0);
+        if usize::from(machines) < SIZEABLE_MIN {
+            self.nodes.extend((machines..machines + 6).map(Machine));
+            self.nodes_max += 6;
+        }
+        Plan { goes_round: true, ..self }
+    }
+
     pub fn settings(&self) -> Settings {
         let Tuning {
             recent_history_bytes,

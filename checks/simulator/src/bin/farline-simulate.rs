@@ -52,6 +52,10 @@ struct Arguments {
     /// Found the cluster to wait for all, as those of the other ranges are.
     #[arg(long)]
     wait_for_all: bool,
+    // It is off so that a seed keeps its run. Turn it on after any change to the rules for going round (journal/audit-under-e.md).
+    /// Draw the faults of the seed's range for a cluster of eight machines or more, which goes round its slow ones.
+    #[arg(long, conflicts_with_all = ["script", "wait_for_all"])]
+    go_round: bool,
     /// How much of the run to print, when replaying one seed.
     #[arg(long, value_enum, default_value_t, conflicts_with = "count")]
     show: Detail,
@@ -73,11 +77,13 @@ fn main() -> ExitCode {
         bounded,
         grid,
         wait_for_all,
+        go_round,
         show,
     } = Arguments::parse();
     let first = seed.or(script.as_ref().map(|script| script.seed)).expect("one of the two is required");
     let script_of = |seed| {
-        let mut script = script.clone().unwrap_or_else(|| Script::draw(seed));
+        let draw = if go_round { Script::draw_going_round } else { Script::draw };
+        let mut script = script.clone().unwrap_or_else(|| draw(seed));
         script.seed = seed;
         let script = if grid { script.in_a_grid() } else { script };
         let script = if wait_for_all { script.waiting_for_all() } else { script };

@@ -26,8 +26,17 @@ impl Script {
         if DISK_SEEDS.contains(&seed) {
             return Script::draw_with_disks(seed);
         }
+        Script::draw_for(seed, |plan| plan)
+    }
+
+    /// A script with the faults of the seed's range, for a cluster that is large enough to go round its slow machines.
+    pub fn draw_going_round(seed: u64) -> Script {
+        Script::draw_for(seed, Plan::going_round)
+    }
+
+    fn draw_for(seed: u64, change: fn(Plan) -> Plan) -> Script {
         let mut dice = Dice::new(seed);
-        let plan = Plan::draw(seed, &mut dice);
+        let plan = change(Plan::draw(seed, &mut dice));
         let menu = menu::draw(seed, &mut dice);
         let mut author = Author {
             dice,
