@@ -11,7 +11,7 @@ use crate::dice::Dice;
 use crate::stage::ProcessId;
 use farline_protocol::Time;
 use farline_protocol::model::receipt::DiskId;
-use farline_protocol::redo::{Feed, Files, Label, Writer};
+use farline_protocol::redo::{Feed, Label, Writer};
 use std::time::Duration;
 
 /// So many of its earlier states are kept, to come back as one of them.
@@ -23,6 +23,8 @@ const STEPS_PER_TURN: usize = 8;
 struct Thread {
     process: ProcessId,
     writer: Writer,
+    /// When it has asked to be stepped, by its own clock.
+    wake: Time,
     /// While a step is under way: when it ends, and what the platter holds meanwhile.
     busy: Option<(Time, Platter)>,
 }
@@ -144,8 +146,12 @@ impl Drive {
             None => self.present().clone(),
         };
         self.rotten.clear();
-        self.thread =
-            Some(Thread { process, writer: Writer::new(plan.sizes(), DiskId(dice.u64(..))), busy: None });
+        self.thread = Some(Thread {
+            process,
+            writer: Writer::new(plan.sizes(), DiskId(dice.u64(..))),
+            wake: Time::ZERO,
+            busy: None,
+        });
     }
 
     /// Follows a turn of its node, whose clock is behind that of the run by the moment of its birth.
@@ -159,14 +165,17 @@ impl Drive {
         if self.thread.as_ref().is_none_or(|it| it.process != process) {
             self.start(process, plan, dice, diary);
         }
-        let Thread { writer, busy, .. } = self.thread.as_mut().expect("it has just been started");
+        let Thread { writer, wake, busy, .. } = self.thread.as_mut().expect("it has just been started");
         if busy.take_if(|(until, _)| *until <= now).is_some() {
             feed.hear(writer.report());
         }
-        if busy.is_some() {
+        while let Some(parcel) = busy.is_none().then(|| feed.next_parcel()).flatten() {
+            writer.take(parcel);
+            *wake = Time::ZERO;
+        }
+        if busy.is_some() || now - born < *wake {
             return;
         }
-        std::iter::from_fn(|| feed.next_parcel()).for_each(|parcel| writer.take(parcel));
         let condition = Condition {
             room_bytes: (now < self.full.0).then_some(self.full.1),
             fails_one_in: if now < self.failing.0 { self.failing.1 } else { 0 },
@@ -174,7 +183,8 @@ impl Drive {
         let platter = &mut self.platter;
         let mut session = Session { platter, condition, dice, diary, calls: 0, syncs: 0, halfway: None };
         for _ in 0..STEPS_PER_TURN {
-            if writer.step(now - born, &mut session as &mut dyn Files) > now - born {
+            *wake = writer.step(now - born, &mut session);
+            if *wake > now - born {
                 break;
             }
         }

@@ -99,7 +99,7 @@ impl World {
         if std::mem::replace(&mut disks.epoch, latest.epoch) != latest.epoch {
             let origin = Origin { cluster: latest.cluster, history: latest.history };
             if std::mem::replace(&mut disks.origin, origin) != origin {
-                (disks.truth, disks.durable) = (Truth::default(), None);
+                (disks.truth, disks.durable, disks.slots_applied) = Default::default();
             }
             let before = self.maps.iter().rev().nth(1).map(|(_, map)| &map.losses);
             if latest.began < disks.truth.highest || before.is_some_and(|it| *it != latest.losses) {
@@ -107,7 +107,7 @@ impl World {
                 disks.truth.undo_after(latest);
             }
         }
-        if map.cluster != disks.origin.cluster {
+        if (map.cluster, map.history) != (disks.origin.cluster, disks.origin.history) {
             return Ok(());
         }
         let (me, none, slots) =

@@ -4,12 +4,12 @@ use super::script::{DiskFault, DiskPlan, Fate};
 use crate::dice::{Dice, millis};
 use crate::faults::script::{Extent, Fault, Script, Span, Step, Victim};
 use crate::plan::{
-    CRASHING_SEEDS, DROPPING_SEEDS, GROWING_SEEDS_FROM, HICCUPING_SEEDS, LAGGING_SEEDS, LARGE_SEEDS,
-    SIZEABLE_SEEDS, TRAILING_SEEDS,
+    CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, GROWING_SEEDS_FROM, HICCUPING_SEEDS, LAGGING_SEEDS,
+    LARGE_SEEDS, SIZEABLE_SEEDS, TRAILING_SEEDS,
 };
 
 /// Where those other ranges begin. One that is listed twice comes twice as often.
-const RANGES: [u64; 13] = [
+const RANGES: [u64; 14] = [
     0,
     0,
     0,
@@ -18,6 +18,7 @@ const RANGES: [u64; 13] = [
     TRAILING_SEEDS.start,
     DROPPING_SEEDS.start,
     CRASHING_SEEDS.start,
+    FORGETFUL_SEEDS.start,
     HICCUPING_SEEDS.start,
     SIZEABLE_SEEDS.start,
     SIZEABLE_SEEDS.start,

@@ -102,6 +102,11 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// Whether its cut may lie in the chains of an earlier history. Its claim then lets nothing be deleted.
+    pub fn names_earlier_history(&self) -> bool {
+        self.claim.cut.zip(self.earlier.last()).is_some_and(|(cut, &(_, last_kept))| cut <= last_kept)
+    }
+
     /// Whether a majority of each of its rolls are such disks. P7 asks that of those which have synced it, and P12 of
     /// those which a recovery finds.
     pub fn has_majorities(&self, is_such: impl Fn(DiskId) -> bool) -> bool {

@@ -64,7 +64,7 @@ impl Issuer {
             self.is_last_in_force =
                 last.has_majorities(|disk| holders.contains_key(&disk)) || !Rule::P7.holds();
         }
-        if self.is_last_in_force {
+        if self.is_last_in_force && !last.names_earlier_history() {
             tidings.claim = Some(last.claim);
             let cut = last.claim.cut.filter(|&cut| Some(cut) > tidings.durable);
             self.unpublished = self.unpublished.or(cut.map(|cut| (last.number, cut)));

@@ -40,10 +40,14 @@ pub struct Receipts {
     issuer: Option<Issuer>,
 }
 
+fn origin_of(map: &Map) -> Origin {
+    Origin { cluster: map.cluster, history: map.history }
+}
+
 impl Receipts {
     /// Forgets what it knew of another cluster or history than that of `map`.
     fn follow(&mut self, map: &Map) {
-        let origin = Origin { cluster: map.cluster, history: map.history };
+        let origin = origin_of(map);
         if origin != self.origin {
             *self = Receipts { origin, ..Receipts::default() };
         }
@@ -73,19 +77,19 @@ impl Receipts {
         self.issuer.as_ref().map(|_| self.tidings)
     }
 
-    /// What its answer to a probe says, if it keeps a log.
-    pub fn answer(&self, shared: &Shared, is_asked: bool) -> Option<Synced> {
+    /// What its answer to a probe says, if it keeps a log. It is `asked` only by the sequencer, and answers under its own map.
+    pub fn answer(&self, shared: &Shared, asked: Option<&Map>) -> Option<Synced> {
         let feed = shared.feed.as_ref()?;
-        if !is_asked {
-            return Some(Synced::default());
-        }
-        let is_ours = |&(origin, _): &_| self.receipt.as_ref().is_some_and(|it| it.origin == origin);
-        let in_force = self.tidings.claim.and_then(|it| it.cut).unwrap_or_default();
+        let Some(origin) = asked.map(origin_of) else { return Some(Synced::default()) };
+        let known = Some(self).filter(|_| self.origin == origin);
+        let is_ours =
+            |&(first, _): &_| known.and_then(|it| it.receipt.as_ref()).is_some_and(|it| it.origin == first);
+        let in_force = known.and_then(|it| it.tidings.claim?.cut).unwrap_or_default();
         Some(Synced {
-            history: self.origin.history,
+            history: origin.history,
             disk: feed.label().map(|it| it.disk),
             receipt: feed.label().and_then(|it| it.receipt).filter(is_ours).map(|(_, number)| number),
-            spans: Span::list(feed.reaches().iter(), in_force),
+            spans: Span::list(feed.reaches().iter().filter(|_| feed.origin() == origin), in_force),
             trouble: feed.trouble(shared.now),
         })
     }

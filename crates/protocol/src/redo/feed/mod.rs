@@ -116,6 +116,11 @@ impl Feed {
         if self.report.origin == self.origin { &self.report.reaches } else { &[] }
     }
 
+    /// That of its reaches. A node that has only heard of a map may not have come to its origin.
+    pub(crate) fn origin(&self) -> Origin {
+        self.origin
+    }
+
     /// What the disk's label says.
     pub fn label(&self) -> Option<Labelled> {
         self.report.label
