@@ -45,8 +45,8 @@ pub struct Disks {
     /// That of the last map which it has looked at.
     epoch: Epoch,
     truth: Truth,
-    /// How many slots each process had written at its last turn.
-    slots_applied: BTreeMap<ProcessId, u64>,
+    /// After each process's last turn: a count of what it had written to its tables, and its map's place among all.
+    last_turns: BTreeMap<ProcessId, (u64, usize)>,
     /// The highest that any sequencer has published.
     durable: Option<CutNumber>,
     /// The disks that have lost synced bytes, with the last cut of which they may have said too much.
@@ -65,7 +65,7 @@ impl Disks {
             origin: Origin::default(),
             epoch: Epoch(0),
             truth: Truth::default(),
-            slots_applied: BTreeMap::new(),
+            last_turns: BTreeMap::new(),
             durable: None,
             faulty: BTreeMap::new(),
             salvaged_until: CutNumber(0),
@@ -99,7 +99,7 @@ impl World {
         if std::mem::replace(&mut disks.epoch, latest.epoch) != latest.epoch {
             let origin = Origin { cluster: latest.cluster, history: latest.history };
             if std::mem::replace(&mut disks.origin, origin) != origin {
-                (disks.truth, disks.durable, disks.slots_applied) = Default::default();
+                (disks.truth, disks.durable, disks.last_turns) = Default::default();
             }
             let before = self.maps.iter().rev().nth(1).map(|(_, map)| &map.losses);
             if latest.began < disks.truth.highest || before.is_some_and(|it| *it != latest.losses) {
@@ -110,13 +110,19 @@ impl World {
         if (map.cluster, map.history) != (disks.origin.cluster, disks.origin.history) {
             return Ok(());
         }
-        let (me, none, slots) =
-            (map.index_of(host.member.id), Rescued::default(), host.node.totals().slots_applied);
+        let (totals, none) = (host.node.totals(), Rescued::default());
+        let written = totals.slots_applied + totals.bytes_replayed;
+        let present = self.maps.iter().rposition(|(_, it)| it.epoch == map.epoch).unwrap_or_default();
+        let before = disks.last_turns.insert(id, (written, present));
+        // It may have applied the last cut of one epoch in the turn in which it has opened the next.
+        let maps = [map, before.map_or(map, |(_, index)| &self.maps[index].1)]
+            .map(|it| (it, it.index_of(host.member.id)));
         let is_served = |place: Place| {
-            me.is_some_and(|me| map.placement(place.shard()).serving().contains(&me))
+            maps.iter()
+                .any(|(map, me)| me.is_some_and(|me| map.placement(place.shard()).serving().contains(&me)))
                 && !map.losses_but(&none).is_lost(place)
         };
-        let has_written = disks.slots_applied.insert(id, slots) != Some(slots);
+        let has_written = before != Some((written, present));
         disks.truth.observe(&host.node, &self.stage[id], is_served, has_written);
         let Some(words) = self.stage[id].region(CONTROL) else { return Ok(()) };
         let (durable, closed) = (words.load(control::DURABLE), words.load(control::CLOSED));

@@ -1,7 +1,7 @@
 //! One directory on a simulated disk: what a process sees of it, and what a power cut would leave.
 //!
 //! It is as unkind as [`Files`] allows. Unsynced bytes come back in any part, or as garbage. Unsynced changes of names
-//! are kept or undone one by one. A sync that fails loses its bytes, though they can still be read until the power goes.
+//! are kept or undone one by one. A sync that fails loses its bytes, which shows only when the file is read anew.
 
 use crate::dice::Dice;
 use farline_protocol::redo::Files;
@@ -169,7 +169,11 @@ impl Files for Platter {
     }
 
     fn read_at(&mut self, name: &str, offset: u64, bytes: &mut [u8]) -> io::Result<usize> {
-        io::Read::read(&mut self.file(name)?.bytes.get(offset as usize..).unwrap_or_default(), bytes)
+        let file = self.file(name)?;
+        for hole in file.holes.extract_if(.., |_| offset == 0) {
+            Rc::make_mut(&mut file.bytes)[hole].fill(0);
+        }
+        io::Read::read(&mut file.bytes.get(offset as usize..).unwrap_or_default(), bytes)
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
