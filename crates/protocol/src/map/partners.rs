@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 pub const PARTNERS: usize = 5;
 
 /// Whether any batch is backed. It is off until a change of map has the members fetch what they lack (E6).
-const BACKS_BATCHES: bool = false;
+const BACKS_BATCHES: bool = true;
 
 /// The partners of all writers under one map. There are none where no member may lag.
 #[derive(Clone, Debug, Default)]

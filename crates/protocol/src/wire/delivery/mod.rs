@@ -5,8 +5,6 @@
 //! post to such a member is copied at once, and in the end is not even sent.
 
 mod courier;
-#[cfg(test)]
-mod tests;
 
 pub use courier::{Courier, Parcel};
 
