@@ -15,6 +15,7 @@ const SMALL: MovesSetup = MovesSetup {
     starved: None,
     unreserved: false,
     bounded: false,
+    go_round: false,
 };
 
 fn moves(calm: bool) -> Figures {

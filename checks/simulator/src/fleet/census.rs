@@ -88,8 +88,13 @@ impl CensusSetup {
         mut take: impl FnMut(Findings),
     ) -> Result<(), Violation> {
         tracing::subscriber::with_default(Listener, || {
-            let machines =
-                Machines { count: members, scale: 1, budget_percent: self.budget, is_calm: !self.rough };
+            let machines = Machines {
+                count: members,
+                scale: 1,
+                budget_percent: self.budget,
+                is_calm: !self.rough,
+                writers: None,
+            };
             let fleet = Fleet::new(seed, machines, detail);
             let mut census = Census { setup: self, fleet, shapes: Vec::new(), barriers: 0 };
             let mut is_stuck = false;

@@ -63,6 +63,8 @@ struct Machines {
     /// Of what was measured.
     budget_percent: u32,
     is_calm: bool,
+    /// If they go round the slow ones, how many writers they have room for. Otherwise they wait for all.
+    writers: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -133,7 +135,7 @@ impl Fleet {
         let scaled = |bytes: u64| bytes / u64::from(self.machines.scale);
         let settings = Settings {
             founders: self.machines.count,
-            large_inboxes: 0,
+            large_inboxes: self.machines.writers.map_or(0, |writers| writers + 1),
             recent_history_bytes: scaled(usual.recent_history_bytes),
             log_bytes: scaled(usual.log_bytes),
             copy_bytes: scaled(usual.copy_bytes),
@@ -141,7 +143,14 @@ impl Fleet {
         };
         for machine in (0..self.machines.count).map(site::machine) {
             let (id, address) = (NodeId(self.stage.dice.u64(..)), paths::address(machine, 7000));
-            let host = Host::start(&mut self.stage, &mut self.network, id, address, settings.clone(), true);
+            let host = Host::start(
+                &mut self.stage,
+                &mut self.network,
+                id,
+                address,
+                settings.clone(),
+                self.machines.writers.is_none(),
+            );
             self.hosts.insert(host.id, host);
         }
         self.require("founding", |fleet| fleet.hosts.values().all(|host| host.node.epoch().is_some()))

@@ -57,6 +57,11 @@ pub struct MovesSetup {
     /// Each move also tests and changes bounded counters. The arbiter's own time is not simulated.
     #[arg(long)]
     pub bounded: bool,
+    // It shows what going round gains (journal/partners.md). It is off because every node then needs addresses for every writer's
+    // further places, and one process has too few for over 400 members. Turn it on to measure what a real cluster does.
+    /// The cluster goes round its slow machines, and does not wait for all.
+    #[arg(long)]
+    pub go_round: bool,
 }
 
 /// What one draw of machines has measured, or several together.
@@ -92,8 +97,14 @@ impl MovesSetup {
         let scale = self.scale.min(self.window);
         let (window, vertices) = (self.window / scale, (self.records / u64::from(scale)).max(1000));
         let visits = u64::from(window) * u64::from(self.workers) * u64::from(self.members);
-        let machines =
-            Machines { count: self.members.into(), scale, budget_percent: self.budget, is_calm: self.calm };
+        let writers = self.go_round.then_some(usize::from(self.workers) * usize::from(self.members));
+        let machines = Machines {
+            count: self.members.into(),
+            scale,
+            budget_percent: self.budget,
+            is_calm: self.calm,
+            writers,
+        };
         let mut fleet = Fleet::new(seed, machines, detail);
         fleet.found()?;
         let records = vertices.min(RECORDS_PER_VISIT * visits);

@@ -3,7 +3,7 @@
 use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, WriterId};
 use crate::model::limits::WRITERS_MAX;
 use crate::wire::inbox::{Copy, Session};
-use crate::wire::layout::PLACES;
+use crate::wire::layout::{FURTHER_PLACES, PLACES};
 use farline_verbs::Region;
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,9 @@ impl CopyQuestion {
         let (mut posts, mut bytes) = (Vec::new(), 0);
         let sound = self.batches.iter().filter(|unfound| unfound.writer_id.index() < WRITERS_MAX);
         for &Unfound { writer_id, incarnation, first, count } in sound {
-            for batch in (first.0..first.0.saturating_add(count.into())).take(PLACES).map(BatchNumber) {
+            for batch in
+                (first.0..first.0.saturating_add(count.into())).take(PLACES + FURTHER_PLACES).map(BatchNumber)
+            {
                 let mut copies = Copy::all(inboxes, Session { writer_id, incarnation }, batch);
                 if let Some(entries) =
                     copies.find(|it| it.member == self.member).and_then(|it| it.entries(inboxes))

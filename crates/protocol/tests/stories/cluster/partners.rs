@@ -12,7 +12,7 @@ use farline_protocol::model::slot;
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::model::update::{self, Change, Collation, Comparison, Outcome};
 use farline_protocol::wire::forwarding::Errand;
-use farline_protocol::wire::layout::{self, INBOXES, PLACE_BYTES, PLACES};
+use farline_protocol::wire::layout::{self, FURTHER_PLACES, INBOXES, PLACE_BYTES, PLACES, Row};
 use farline_protocol::wire::message::Command;
 use farline_verbs::outbox::Action;
 use rig::CLIENT;
@@ -70,7 +70,7 @@ fn ends(message: &Message) -> impl Iterator<Item = u64> {
 }
 
 fn is_copy(message: &Message) -> bool {
-    let places = layout::batch_offset(COMBINER_ID, BatchNumber(0));
+    let places = Row::Usual.batch_offset(COMBINER_ID, BatchNumber(0));
     ends(message).any(|end| end > places && (end - places).is_multiple_of(PLACE_BYTES))
 }
 
@@ -326,7 +326,7 @@ fn a_partner_does_not_give_a_copy_that_is_torn() {
     rig.run_until(PROMPT_MS, |rig| rig.wire.iter().any(is_question));
     let asked = rig.wire.iter().find(|message| is_question(message)).expect("it has asked").to;
     let inboxes = std::sync::Arc::clone(rig.hosts[&asked].memory.registry().region(INBOXES).unwrap());
-    inboxes.write(layout::batch_offset(WRITER, BatchNumber(2)) + PLACE_BYTES - 192, &[0; 8]);
+    inboxes.write(Row::Usual.batch_offset(WRITER, BatchNumber(2)) + PLACE_BYTES - 192, &[0; 8]);
     rig.release();
     rig.run(PROMPT_MS);
     assert_eq!((count_on(&rig, late, table), rig.maps.len()), (Some(2), 1));
@@ -350,7 +350,7 @@ fn an_evicted_writers_copies_are_given_back_once_that_has_settled() {
     rig.release();
     let partner = partners(&rig, WRITER)[0];
     let inboxes = std::sync::Arc::clone(rig.hosts[&partner].memory.registry().region(INBOXES).unwrap());
-    let label = layout::batch_offset(WRITER, BatchNumber(2)) + PLACE_BYTES - 8;
+    let label = Row::Usual.batch_offset(WRITER, BatchNumber(2)) + PLACE_BYTES - 8;
     assert_ne!(inboxes.load(label), 0);
     rig.run(2000);
     rig.pin(farline_protocol::model::metadata::Pin::ALL);
@@ -359,12 +359,13 @@ fn an_evicted_writers_copies_are_given_back_once_that_has_settled() {
 
 fn a_writer_does_not_write_over_copies_that_a_late_member_needs() {
     let (mut rig, table, late) = backed();
-    for _ in 0..PLACES + 1 {
+    let batches = PLACES + FURTHER_PLACES + 1;
+    for _ in 0..batches {
         rig.begin_adding(table, 0..RECORDS);
         rig.run(5);
     }
     lose_posts(&mut rig, late);
-    (0..PLACES + 1).for_each(|_| rig.await_commit());
+    (0..batches).for_each(|_| rig.await_commit());
     rig.run(PROMPT_MS);
-    assert_eq!((count_on(&rig, late, table), rig.maps.len()), (Some(PLACES as u64 + 3), 1));
+    assert_eq!((count_on(&rig, late, table), rig.maps.len()), (Some(batches as u64 + 2), 1));
 }
