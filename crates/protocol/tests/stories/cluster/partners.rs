@@ -7,6 +7,7 @@ use farline_protocol::client::ClientEngine;
 use farline_protocol::map::Teams;
 use farline_protocol::model::ids::{BatchNumber, Incarnation, MemberIndex, WriterId};
 use farline_protocol::model::limits::COMBINER_ID;
+use farline_protocol::model::metadata::Pin;
 use farline_protocol::model::schema::{Schema, Type};
 use farline_protocol::model::slot;
 use farline_protocol::model::table::TableSpec;
@@ -332,13 +333,18 @@ fn a_partner_does_not_give_a_copy_that_is_torn() {
     assert_eq!((count_on(&rig, late, table), rig.maps.len()), (Some(2), 1));
 }
 
-fn an_evicted_writers_copies_stay_until_the_late_member_has_them() {
-    let (mut rig, table, late) = backed();
+/// Another process joins in its place.
+fn succeed_the_writer(rig: &mut Rig) {
     let (sequencer, cluster) = (rig.witnesses()[0], rig.map().cluster);
     let join = Command::Join { cluster, previous: Some(Incarnation(1)), forget: None };
     rig.send_stray(sequencer, Request::Command(join));
     rig.run(PROMPT_MS);
     assert_eq!(rig.activity(sequencer).totals.evictions.iter().sum::<u64>(), 1);
+}
+
+fn an_evicted_writers_copies_stay_until_the_late_member_has_them() {
+    let (mut rig, table, late) = backed();
+    succeed_the_writer(&mut rig);
     rig.release();
     rig.run(PROMPT_MS);
     assert_eq!((count_on(&rig, late, table), rig.maps.len()), (Some(2), 1));
@@ -352,8 +358,12 @@ fn an_evicted_writers_copies_are_given_back_once_that_has_settled() {
     let inboxes = std::sync::Arc::clone(rig.hosts[&partner].memory.registry().region(INBOXES).unwrap());
     let label = Row::Usual.batch_offset(WRITER, BatchNumber(2)) + PLACE_BYTES - 8;
     assert_ne!(inboxes.load(label), 0);
+    // The pages stay while the next writer has the id, which it leaves only by its silence.
+    succeed_the_writer(&mut rig);
+    rig.pin(Pin::ALL);
+    assert_ne!(inboxes.load(label), 0);
     rig.run(2000);
-    rig.pin(farline_protocol::model::metadata::Pin::ALL);
+    rig.pin(Pin::ALL);
     assert_eq!((inboxes.load(label), count_on(&rig, late, table)), (0, Some(2)));
 }
 
@@ -366,6 +376,7 @@ fn a_writer_does_not_write_over_copies_that_a_late_member_needs() {
     }
     lose_posts(&mut rig, late);
     (0..batches).for_each(|_| rig.await_commit());
-    rig.run(PROMPT_MS);
+    // On this rig it applies one cut in a millisecond.
+    rig.run(batches as u64);
     assert_eq!((count_on(&rig, late, table), rig.maps.len()), (Some(batches as u64 + 2), 1));
 }
