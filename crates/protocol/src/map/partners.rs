@@ -10,9 +10,6 @@ use std::collections::BTreeSet;
 /// How many partners a writer has, each on a machine of its own.
 pub const PARTNERS: usize = 5;
 
-/// Whether any batch is backed. It is off until a change of map has the members fetch what they lack (E6).
-const BACKS_BATCHES: bool = true;
-
 /// The partners of all writers under one map. There are none where no member may lag.
 #[derive(Clone, Debug, Default)]
 pub struct Teams(Vec<[MemberIndex; PARTNERS]>);
@@ -20,7 +17,7 @@ pub struct Teams(Vec<[MemberIndex; PARTNERS]>);
 impl Teams {
     /// The sequencer's machine is in no team, since everybody waits for that already.
     pub fn of(map: &Map) -> Teams {
-        if map.lagging_max() == 0 || !BACKS_BATCHES {
+        if map.lagging_max() == 0 {
             return Teams::default();
         }
         let mut machines = BTreeSet::from([&map.members[map.sequencer().index()].machine]);

@@ -1,13 +1,18 @@
 //! What a writer knows, from batch to batch, of its partners and of the members that are late.
 
+use crate::Time;
 use crate::map::{Map, PARTNERS, Teams};
 use crate::model::ids::{MemberIndex, WriterId};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// A member that owes so many answers is sent nothing that can be done without. One that is merely slow stays below that,
 /// and need not fetch anything.
 const OWED_MAX: usize = 8;
+
+/// A machine that has been late is likely to be so again within this time.
+const LATENESS_MEMORY: Duration = Duration::from_millis(400);
 
 const MEMBER_BITS: u32 = 10;
 const _: () = assert!(crate::model::limits::MEMBERS_MAX <= 1 << MEMBER_BITS);
@@ -44,6 +49,8 @@ pub struct Courier {
     pub(super) late_max: usize,
     /// The requests that a batch has stopped waiting for, and that have yet to end. Each has its batch's serial.
     owed: BTreeMap<MemberIndex, SmallVec<[(u32, Parcel); OWED_MAX]>>,
+    /// The last few members whose posts were left behind, each with when that post was made. The latest comes first.
+    lately_late: Vec<(MemberIndex, Time)>,
 }
 
 impl Courier {
@@ -51,7 +58,7 @@ impl Courier {
         Courier {
             partners: Teams::of(map).partners(writer_id),
             late_max: map.lagging_max(),
-            owed: BTreeMap::new(),
+            ..Courier::default()
         }
     }
 
@@ -69,13 +76,23 @@ impl Courier {
         }
     }
 
-    pub(super) fn leave_behind(&mut self, serial: u32, parcel: Parcel) {
+    /// A batch that `began` then is safe without this parcel.
+    pub(super) fn leave_behind(&mut self, serial: u32, began: Time, parcel: Parcel) {
         self.owed.entry(parcel.to).or_default().push((serial, parcel));
+        if parcel.copies == 0 {
+            self.lately_late.retain(|&(member, _)| member != parcel.to);
+            self.lately_late.insert(0, (parcel.to, began));
+            self.lately_late.truncate(self.late_max);
+        }
     }
 
-    /// Those whose next posts will most likely be late too.
-    pub(super) fn late(&self) -> impl Iterator<Item = MemberIndex> {
-        self.owed.keys().copied()
+    /// Those whose next posts are likely to be late too. The ones that owe nothing leave half of the room for surprises.
+    pub(super) fn suspects(&self, now: Time) -> impl Iterator<Item = MemberIndex> {
+        let is_suspect = move |(member, began): &&(MemberIndex, Time)| {
+            now < *began + LATENESS_MEMORY && !self.owed.contains_key(member)
+        };
+        let others = self.lately_late.iter().filter(is_suspect).map(|&(member, _)| member);
+        self.owed.keys().copied().chain(others.take((self.late_max / 2).saturating_sub(self.owed.len())))
     }
 
     pub(super) fn is_swamped(&self, member: MemberIndex) -> bool {

@@ -144,7 +144,7 @@ impl Delivery {
         let Some(partners) = &courier.partners else { return Time::MAX };
         let is_broken = |post: &&Post| matches!(post.state, State::Broken(_));
         let broken = self.list.iter().filter(is_broken).map(|post| post.to);
-        let suspects = Vec::from_iter(courier.late().chain(broken).filter_map(|it| self.position(it)));
+        let suspects = Vec::from_iter(courier.suspects(now).chain(broken).filter_map(|it| self.position(it)));
         self.copy(courier, partners, suspects);
         let is_awaited = |post: &Post| post.state != State::Confirmed && !post.is_copied;
         if self.copy_at.is_none()
@@ -215,7 +215,7 @@ impl Delivery {
             }
             let sent = self.list.iter().filter(|post| post.state == State::Sent);
             for parcel in sent.map(|post| Parcel::post(post.to)).chain(self.under_way.drain(..)) {
-                courier.leave_behind(serial, parcel);
+                courier.leave_behind(serial, self.began, parcel);
             }
         }
     }

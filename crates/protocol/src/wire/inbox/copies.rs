@@ -101,3 +101,104 @@ impl Copy {
         is_whole.then(|| words.as_bytes()[..self.heading.entry_bytes].to_vec())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::{Map, Member, Placement};
+    use crate::model::ids::{Epoch, Incarnation, TableId, WriterId};
+    use crate::model::limits::WRITERS_MAX;
+    use crate::model::table::Shape;
+    use crate::model::update::{Change, Span};
+    use crate::wire::inbox::{Changes, Enclosures, Posted};
+    use crate::wire::layout;
+    use farline_verbs::outbox::{self, Action};
+    use farline_verbs::{Key, Outbox, Tag};
+
+    const WRITER: Session = Session { writer_id: WriterId(1), incarnation: Incarnation(9) };
+    const BATCH: BatchNumber = BatchNumber(1);
+    /// Each has a shard of its own. The first is the partner, and the last has room for a ruling.
+    const MEMBERS: [MemberIndex; 4] = [MemberIndex(0), MemberIndex(1), MemberIndex(2), MemberIndex(3)];
+
+    fn posts(records: u64) -> Posts {
+        let member = |number: u16| Member { machine: number.to_string(), ..crate::fingerprint::member() };
+        let alone = |member| Placement {
+            holders: [member][..].into(),
+            since: [Default::default()][..].into(),
+            ..Placement::default()
+        };
+        let map = Map {
+            shards: MEMBERS.map(alone).into(),
+            ..Map::first(77, Epoch(2), (0..4).map(member).collect())
+        };
+        let (shape, mut changes) = (Shape::new(TableId(16), 8, 2, records), Changes::default());
+        for id in 0..records {
+            let record = changes.record(shape.place(id));
+            changes.edit(record, Span::new(0, 8), Change::Set, u64::MAX / 3 + id);
+        }
+        let enclosures = Enclosures { ruling_words: 5, also_told: Some(MEMBERS[3]), ..Enclosures::default() };
+        let mut posts = Posts::default();
+        posts.encode(
+            &Map { witness_shard: Default::default(), ..map },
+            WRITER.incarnation,
+            BATCH,
+            &changes,
+            enclosures,
+        );
+        posts
+    }
+
+    fn write(inboxes: &Region, fill: impl FnOnce(&mut WorkRequest)) {
+        let mut outbox = Outbox::default();
+        let peer = outbox.peer(([127, 0, 0, 1], 1).into());
+        fill(&mut outbox.request(peer, Key(0), Tag(0)));
+        for verb in outbox.frames().flat_map(|(_, body)| outbox::parse(body)).flatten() {
+            if let Action::Write { words, items } = verb.action {
+                items.chunks(1 + words).for_each(|item| inboxes.write(item[0], &item[1..]));
+            }
+        }
+    }
+
+    /// A partner with its own post, and with copies of the others' that have come in two parcels.
+    fn partner(posts: &Posts) -> Region {
+        let inboxes = Region::sparse(layout::inboxes_bytes(2)).unwrap();
+        write(&inboxes, |request| posts.copy((&MEMBERS[1..2], 0), WRITER, BATCH, request));
+        write(&inboxes, |request| posts.copy((&MEMBERS[1..], 1), WRITER, BATCH, request));
+        write(&inboxes, |request| posts.post(MEMBERS[0], WRITER.writer_id, BATCH, request));
+        inboxes
+    }
+
+    fn whole_copies(posts: &Posts, inboxes: &Region) -> Vec<MemberIndex> {
+        let is_whole = |copy: &Copy| {
+            let Heading { ruling_words, entry_bytes, .. } = posts.heading(copy.member);
+            let posted = &posts.bytes(copy.member)[HEADING_BYTES + 8 * ruling_words..][..entry_bytes];
+            copy.entries(inboxes)
+                .inspect(|entries| assert!(entries == posted, "it gives other entries"))
+                .is_some()
+        };
+        Copy::all(inboxes, WRITER, BATCH).filter(is_whole).map(|copy| copy.member).collect()
+    }
+
+    #[test]
+    fn copies_that_fill_a_place_leave_the_partners_own_post_whole_and_outlast_it() {
+        let has_room = |records: &u64| posts(*records).have_room(&MEMBERS[..1], MEMBERS[1..].iter().copied());
+        let sizes = Vec::from_iter(1..PLACE_BYTES / 8);
+        let posts = posts(sizes[sizes.partition_point(has_room) - 1]);
+        let inboxes = partner(&posts);
+        let own = Posted::find(&inboxes, WRITER, BATCH).unwrap();
+        assert!(own.is_whole(&inboxes));
+        own.discard_excess(&inboxes, WRITERS_MAX);
+        assert!(!own.is_whole(&inboxes));
+        assert_eq!(whole_copies(&posts, &inboxes), MEMBERS[1..]);
+    }
+
+    #[test]
+    fn a_copy_is_not_given_under_an_earlier_batchs_label() {
+        let (posts, end) = (posts(40), Row::Usual.batch_offset(WRITER.writer_id, BATCH) + PLACE_BYTES);
+        let inboxes = partner(&posts);
+        assert_eq!(whole_copies(&posts, &inboxes), MEMBERS[1..]);
+        let earlier = Heading { batch: BatchNumber(0), ..posts.heading(MEMBERS[2]) };
+        inboxes.store(end - 8, label(MEMBERS[2], earlier));
+        assert_eq!(whole_copies(&posts, &inboxes), []);
+    }
+}

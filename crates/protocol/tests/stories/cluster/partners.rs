@@ -145,6 +145,7 @@ fn a_member_that_stands_still_is_sent_few_posts_and_catches_up_with_few_question
     rig.run_until(100, |rig| count_on(rig, late, table) == Some(26));
     let questions = rig.delivered.iter().filter(|(_, request)| matches!(request, Request::Copies(_))).count();
     assert!((1..=3).contains(&questions), "{questions}");
+    rig.run(400);
     rig.hold(is_copy);
     (0..3).for_each(|_| add_promptly(&mut rig, table));
     assert!(!rig.is_holding() && rig.maps.len() == 1, "it is still taken for late");
@@ -162,6 +163,11 @@ fn a_member_that_has_been_late_costs_the_next_batch_no_further_trip() {
     let calm_ms = time(&mut rig);
     rig.freeze(late);
     assert!(time(&mut rig) > calm_ms);
+    assert_eq!(time(&mut rig), calm_ms);
+    // Nor does it when it has caught up for a moment.
+    rig.thaw(late);
+    rig.run(PROMPT_MS);
+    rig.freeze(late);
     assert_eq!(time(&mut rig), calm_ms);
 }
 
