@@ -94,14 +94,19 @@ fn they_are_three_below_eight_machines_and_five_again_from_eight_on_whichever_tw
         rig.add(table);
         let gone = crashing.map(|rank| rig.witnesses()[rank]);
         gone.into_iter().for_each(|node| rig.crash(node));
+        let crashed_ms = rig.now_ms;
+        // Unless the sequencer is one of them, this goes round both, and needs no new map.
         rig.add(table);
+        rig.run_until(FAILOVER_MS, |rig| rig.maps.len() > 1);
+        rig.add(table);
+        assert!(rig.now_ms <= crashed_ms + FAILOVER_MS);
         assert_eq!((rig.witnesses().len(), rig.map().lagging_max()), (3, 0));
         gone.into_iter().for_each(|node| rig.start(node));
         rig.run_until(FAILOVER_MS, |rig| rig.map().active().count() == 8);
         rig.run_until_calm();
         rig.add(table);
         assert_eq!((rig.witnesses().len(), rig.map().lagging_max()), (5, 2));
-        rig.assert_reads(table, 3);
+        rig.assert_reads(table, 4);
     }
 }
 
