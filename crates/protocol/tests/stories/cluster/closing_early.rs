@@ -5,7 +5,8 @@ use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Done, Token};
 use farline_protocol::model::ids::Incarnation;
-use farline_protocol::model::metadata::Pin;
+use farline_protocol::model::limits::COMBINER_ID;
+use farline_protocol::model::metadata::{Cut, Pin};
 use farline_protocol::model::slot;
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use farline_protocol::wire::layout::{self, CONTROL, control};
@@ -19,6 +20,7 @@ stories! {
     D4: a_primary_that_lags_is_no_ground_for_a_refusal,
     D5: a_writer_overwrites_nothing_that_a_member_has_yet_to_apply,
     D8: the_lock_of_an_evicted_writer_stands_until_its_primary_has_caught_up,
+    D8: the_combiner_takes_no_word_of_its_own_on_a_primary_that_lags_for_the_lock,
     D8: a_writer_has_joined_and_a_state_is_pinned_only_on_every_member,
 }
 
@@ -151,11 +153,18 @@ fn a_writers_places_last_until_a_member_that_lags_is_set_aside_after_a_second() 
     let laggard = story.others[0];
     // It answers every probe at once.
     story.rig.hold(move |it| it.to == laggard && matches!(it.request(), Some(Request::Apply(_))));
-    let (count, longest_ms) = story.keep_adding(950);
-    assert!(longest_ms <= 2 * PROMPT_MS, "an update has waited {longest_ms} ms");
+    // Left to itself, the writer would make a batch of every few.
+    let (count, mut committed) = (950, 0);
+    for sent in 0..count {
+        story.rig.begin_adding(story.table, 0..RECORDS);
+        story.rig.run(1);
+        committed += std::iter::from_fn(|| story.rig.client.next_done()).count() as u64;
+        assert!(sent <= committed + 2 * PROMPT_MS, "updates wait after {sent} ms");
+    }
     assert_eq!(story.rig.maps.len(), 1);
     story.rig.run_until(400, |rig| rig.cause(laggard) == Some(Cause::Late));
     story.rig.release();
+    (committed..count).for_each(|_| story.rig.await_commit());
     story.rig.run_until_calm();
     story.rig.assert_reads(story.table, 1 + count);
     assert_eq!(story.word_on_primary(0), 1 + count);
@@ -310,6 +319,64 @@ fn the_lock_of_an_evicted_writer_stands_until_its_primary_has_caught_up() {
     story.await_commit_of(Rig::neighbour);
     story.rig.run(PROMPT_MS);
     assert_eq!(story.word_on_primary(1), 3);
+}
+
+/// The second and the third update each find the lock of the one before, and go to the combiner.
+fn the_combiner_takes_no_word_of_its_own_on_a_primary_that_lags_for_the_lock() {
+    let mut story = Story::under_one_map();
+    let (add, primary) = (story.step(Action::Plain(Change::AddInteger), 1), story.others[0]);
+    story.let_the_primary_lag();
+    story.submit(first, &[add]);
+    story.await_commit_of(first);
+    story.submit(first, &[add]);
+    story.rig.run(PROMPT_MS);
+    let is_combiners = |cut: &Cut| cut.advances.iter().any(|it| it.writer_id == COMBINER_ID);
+    story.rig.hold(move |it| {
+        it.to == primary && matches!(it.request(), Some(Request::Apply(it)) if is_combiners(&it.cut))
+    });
+    story.let_lag(&[]);
+    story.await_commit_of(first);
+    story.let_the_primary_lag();
+    story.rig.run(300);
+    story.submit(first, &[add]);
+    story.rig.run(300);
+    story.rig.release();
+    story.let_lag(&[]);
+    story.await_commit_of(first);
+    story.rig.run(100);
+    assert_eq!(story.word_on_primary(1), 3);
+}
+
+/// A salvage could lose the cuts that the source has applied, and those that lag have not.
+#[test]
+fn a_new_replica_that_lags_copies_no_slot_from_its_future() {
+    let mut story = Story::new();
+    let victim = story.others[0];
+    story.rig.hold(|it| it.copied_offset().is_some());
+    story.rig.crash(victim);
+    story.rig.run_until(FAILOVER_MS, |rig| rig.map().is_rebuilding());
+    story.rig.add(story.table);
+    let map = story.rig.map().clone();
+    let followers = map.shards.iter().flat_map(|it| &it.followers).map(|it| it.member);
+    let copier =
+        followers.filter(|&it| map.is_active(it)).find(|&it| it != map.sequencer()).expect("several copy");
+    let copier = map.members[copier.index()].address.port();
+    let is_cut = move |it: &Message| it.to == copier && matches!(it.request(), Some(Request::Apply(_)));
+    story.rig.cut_off_from_store = (1..=NODES).collect();
+    story.rig.hold(move |it| it.copied_offset().is_some() || is_cut(it));
+    (0..3).for_each(|_| story.rig.add(story.table));
+    story.rig.hold(is_cut);
+    story.rig.run(200);
+    let registry = story.rig.hosts[&copier].memory.registry();
+    let table = registry.region(layout::table_region(story.table.table)).expect("it has the table");
+    let stamps =
+        (0..RECORDS).map(|id| table.load(story.table.place(id).offset() + 8 * slot::STAMP_WORD as u64));
+    assert!(stamps.max() <= Some(story.applied(copier)));
+    drop(registry);
+    story.rig.cut_off_from_store.clear();
+    story.rig.release();
+    story.rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() == 0);
+    story.rig.assert_reads(story.table, 5);
 }
 
 fn a_writer_has_joined_and_a_state_is_pinned_only_on_every_member() {
