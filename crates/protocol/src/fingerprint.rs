@@ -287,7 +287,7 @@ fn layouts() -> Vec<String> {
         CutNumber(9),
         (shape.table, 640),
         &LastPins { pinned: Some(CutNumber(2)), lasting: Some(CutNumber(1)) },
-        |runs| runs.extend([1, 2, 3]),
+        |runs| runs.put(&[1, 2, 3], 3),
     );
 
     let outcomes = [Outcome::Committed, Outcome::Refused { condition: 4 }];

@@ -91,6 +91,20 @@ pub struct Note<'a> {
     pub kind: Kind<'a>,
 }
 
+impl Note<'_> {
+    /// The same if it is a *mark*, which says something of a chain and has no bytes.
+    pub fn as_mark(self) -> Option<Note<'static>> {
+        let kind = match self.kind {
+            Kind::Chunk(_) | Kind::Piece(_) => return None,
+            Kind::Span(after) => Kind::Span(after),
+            Kind::Begin => Kind::Begin,
+            Kind::End => Kind::End,
+            Kind::Break => Kind::Break,
+        };
+        Some(Note { shard: self.shard, cut: self.cut, kind })
+    }
+}
+
 const KINDS: u64 = 8;
 
 /// A frame that is being filled.
@@ -98,6 +112,8 @@ const KINDS: u64 = 8;
 pub struct Frame {
     /// With room for the heading.
     pub bytes: Vec<u8>,
+    /// The marks among those, so that the writer need not look for them.
+    pub marks: Vec<Note<'static>>,
     cut: CutNumber,
 }
 
@@ -105,10 +121,11 @@ impl Frame {
     pub fn with_room(bytes: usize) -> Frame {
         let mut bytes = Vec::with_capacity(bytes);
         bytes.extend([0; FRAME_HEADING_BYTES]);
-        Frame { bytes, cut: CutNumber(0) }
+        Frame { bytes, marks: Vec::new(), cut: CutNumber(0) }
     }
 
-    pub fn push(&mut self, Note { shard, cut, kind }: Note) {
+    pub fn push(&mut self, note @ Note { shard, cut, kind }: Note) {
+        self.marks.extend(note.as_mark());
         let (code, number, content) = match kind {
             Kind::Chunk(bytes) => (0, Some(bytes.len() as u64), bytes),
             Kind::Span(after) => (1, Some(cut.0 - after.0), &[][..]),

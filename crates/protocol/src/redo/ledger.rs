@@ -9,7 +9,7 @@ use crate::model::reach::{Origin, Reach};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-/// A file's number, and how many notes come before in that file.
+/// A file's number, and how many marks come before in that file.
 pub type Spot = (u64, u64);
 
 /// A base, and the unbroken log since it began.
@@ -58,7 +58,7 @@ pub struct Ledger {
     chains: BTreeMap<ShardId, Vec<Chain>>,
     /// That of the frame which would take the open chains further.
     expected: Option<Heading>,
-    /// That of the next note.
+    /// That of the next mark.
     pub spot: Spot,
 }
 
@@ -101,10 +101,10 @@ impl Ledger {
     /// Takes the next note of that file.
     pub fn take(&mut self, Note { shard, cut, kind }: Note) {
         let (spot @ (file, _), origin) = (self.spot, self.expected.expect("a file has begun").origin);
-        self.spot.1 += 1;
         if let Kind::Chunk(_) | Kind::Piece(_) = kind {
             return;
         }
+        self.spot.1 += 1;
         let chains = self.chains.entry(shard).or_default();
         for chain in chains.iter_mut().filter(|chain| chain.is_open) {
             match kind {

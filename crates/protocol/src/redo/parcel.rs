@@ -1,5 +1,6 @@
 //! What passes between a node and the writer of its disk, and the sizes that both go by.
 
+use super::format::Frame;
 use super::label::Labelled;
 use crate::model::reach::{Keep, Origin, Reach};
 use crate::model::receipt::Receipt;
@@ -67,7 +68,7 @@ pub struct Instructions {
 pub struct Frames {
     pub(super) origin: Origin,
     pub(super) run: u64,
-    pub(super) frames: Vec<Vec<u8>>,
+    pub(super) frames: Vec<Frame>,
 }
 
 /// How a disk stands.

@@ -36,14 +36,15 @@ impl Reader {
         let count = files.read_at(&name, 0, &mut start)?;
         let line = start[..count].split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
         let number = str::from_utf8(line).ok().and_then(|it| it.strip_prefix(TITLE)?.strip_suffix('\n'));
-        match number.and_then(|it| it.parse().ok()) {
-            Some(FORMAT) => {}
-            Some(other) => return Err(Flaw::OtherFormat(other)),
-            None => return Err(Flaw::Unsound(0)),
-        }
+        let format = number.and_then(|it| it.parse().ok()).ok_or(Flaw::Unsound(0))?;
         let heading = Heading { origin: Default::default(), run: 0, serial: 0 };
         let mut reader = Reader { name, length, offset: line.len() as u64, heading, body: Vec::new() };
-        reader.offset += reader.read_frame(files)?;
+        reader.offset += match reader.read_frame(files) {
+            Err(Flaw::Unsound(_)) if format != FORMAT => return Err(Flaw::OtherFormat(format)),
+            // No other format has a heading that passes for this one's, so its number has been damaged.
+            Ok(_) if format != FORMAT => return Err(Flaw::Unsound(0)),
+            bytes => bytes?,
+        };
         reader.heading = postcard::from_bytes(&reader.body).map_err(|_| Flaw::Unsound(0))?;
         Ok(reader)
     }

@@ -136,8 +136,8 @@ fn walk(
             && let Some(notes) = reader.next(files).map_err(describe)?
         {
             for note in notes {
-                let start = starts.get(&note.shard).copied().filter(|&start| start <= ledger.spot);
                 ledger.take(note);
+                let start = starts.get(&note.shard).copied().filter(|&start| start < ledger.spot);
                 let Some(start) = start else { continue };
                 if let Kind::Chunk(_) | Kind::Piece(_) = note.kind {
                     (note.cut <= cut).then(|| visit(note));

@@ -3,7 +3,7 @@
 //! Its host runs it on a thread of its own, since any call may wait for the disk.
 
 use super::files::Files;
-use super::format::{self, FRAME_HEADING_BYTES, Heading};
+use super::format::{self, Frame, Heading};
 use super::keeping::{self, Reprieve};
 use super::label::Labeller;
 use super::ledger::Ledger;
@@ -171,12 +171,7 @@ impl Writer {
         .unwrap_or_else(|error| self.give_up(run, format!("it cannot be written: {error}")));
     }
 
-    fn append(
-        &mut self,
-        files: &mut dyn Files,
-        first: Heading,
-        mut frames: &mut [Vec<u8>],
-    ) -> io::Result<()> {
+    fn append(&mut self, files: &mut dyn Files, first: Heading, mut frames: &mut [Frame]) -> io::Result<()> {
         while !frames.is_empty() {
             let going_on = self.heading.filter(|heading| heading.run == first.run);
             let last = self.files.last_key_value().filter(|(_, file)| file.bytes < self.sizes.file_bytes);
@@ -197,7 +192,7 @@ impl Writer {
                 files.append(&name, &bytes)?;
             }
             let mut count = 0;
-            for frame in frames.iter_mut() {
+            for Frame { bytes: frame, .. } in frames.iter_mut() {
                 format::seal(frame, heading.seed());
                 (count, heading, file.bytes) = (count + 1, heading.next(), file.bytes + frame.len() as u64);
                 files.append(&name, frame)?;
@@ -208,8 +203,7 @@ impl Writer {
             files.sync(&name)?;
             (file.sound_bytes, self.heading) = (file.bytes, Some(heading));
             for frame in frames.split_off_mut(..count).expect("it has so many") {
-                let notes = format::notes(&frame[FRAME_HEADING_BYTES..]).expect("the node's notes are sound");
-                notes.into_iter().for_each(|note| self.ledger.take(note));
+                frame.marks.iter().for_each(|&mark| self.ledger.take(mark));
                 self.ledger.end_frame();
             }
         }

@@ -69,13 +69,6 @@ impl<'a> Pattern<'a> {
             })
         })
     }
-
-    /// Appends a run, whose operands are the first of these bytes.
-    #[inline]
-    pub fn push_run(self, runs: &mut Vec<u8>, operands: &[u8]) {
-        runs.extend_from_slice(self.0.as_flattened());
-        runs.extend_from_slice(&operands[..self.operand_bytes()]);
-    }
 }
 
 #[inline]

@@ -29,6 +29,8 @@ use std::ops::Range;
 
 /// How many tables a chunk remembers. An entry that names this place brings its table with it.
 const PLACES: usize = 3;
+/// A pattern or its operands mostly take no more. To copy this much, and count less, spares a call and its branches.
+const SHORT_BYTES: usize = 32;
 const AGE_MAX: u64 = (1 << 24) - 1;
 
 /// Some entries of one cut of one shard.
@@ -130,84 +132,127 @@ pub(crate) struct Entry {
     pub edits: Range<usize>,
 }
 
-/// Appends a number, seven bits to a byte and the lowest first.
+/// Gives the bytes of a number: seven bits to each, and the lowest first.
 #[inline(always)]
-pub(crate) fn push_number(bytes: &mut Vec<u8>, mut number: u64) {
+fn spell(mut number: u64, mut put: impl FnMut(u8)) {
     while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
+        put(number as u8 | 0x80);
         number >>= 7;
     }
-    bytes.push(number as u8);
+    put(number as u8);
 }
 
-/// Takes such a number from the front of `bytes`.
+/// Appends such a number.
+#[inline(always)]
+pub(crate) fn push_number(bytes: &mut Vec<u8>, number: u64) {
+    spell(number, |byte| bytes.push(byte));
+}
+
+/// Takes one from the front of `bytes`.
 #[inline(always)]
 pub(crate) fn take_number(bytes: &mut &[u8]) -> Option<u64> {
-    let number;
-    (number, *bytes) = postcard::take_from_bytes(bytes).ok()?;
-    Some(number)
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7F) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
 }
 
 /// The chunk that is being made of one shard. It keeps its room from one cut to the next.
 #[derive(Debug, Default)]
 pub(crate) struct ChunkMaker {
-    bytes: Vec<u8>,
+    /// The entries, and then anything.
+    room: Vec<u8>,
+    length: usize,
     tables: [Option<TableId>; PLACES],
     next_place: usize,
 }
 
 impl ChunkMaker {
-    /// Adds the entry of one record, whose edits come in several runs. A table's pins are the same throughout a cut.
+    /// Adds the entry of one record, whose runs `put_runs` is to [`put`](Self::put). A table's pins are the same
+    /// throughout a cut.
     #[inline(always)]
     pub fn push(
         &mut self,
         cut: CutNumber,
         (table, offset): SlotId,
         pins: &LastPins,
-        push_runs: impl FnOnce(&mut Vec<u8>),
+        put_runs: impl FnOnce(&mut ChunkMaker),
     ) {
         let place = self.tables.iter().position(|&known| known == Some(table));
-        push_number(&mut self.bytes, offset / LINE_BYTES * 4 + place.unwrap_or(PLACES) as u64);
+        self.put_number(offset / LINE_BYTES * 4 + place.unwrap_or(PLACES) as u64);
         if place.is_none() {
-            self.push_table(cut, table, pins);
+            self.put_table(cut, table, pins);
         }
-        self.bytes.push(0);
-        let start = self.bytes.len();
-        push_runs(&mut self.bytes);
-        match self.bytes.len() - start {
-            length @ ..0x80 => self.bytes[start - 1] = length as u8,
-            length => self.put_long_length(start - 1, length),
+        // A byte is left for their length, which is nearly always enough.
+        self.put_number(0);
+        let start = self.length;
+        put_runs(self);
+        match self.length - start {
+            length @ ..0x80 => self.room[start - 1] = length as u8,
+            length => self.insert_long_length(start - 1, length),
         }
     }
 
-    fn push_table(&mut self, cut: CutNumber, table: TableId, pins: &LastPins) {
+    /// Adds the first `length` of these bytes.
+    #[inline(always)]
+    pub fn put(&mut self, bytes: &[u8], length: usize) {
+        match bytes.first_chunk::<SHORT_BYTES>() {
+            Some(short) if length <= SHORT_BYTES => self.next(SHORT_BYTES).copy_from_slice(short),
+            _ => self.next(length).copy_from_slice(&bytes[..length]),
+        }
+        self.length += length;
+    }
+
+    /// The room for so many more bytes.
+    #[inline(always)]
+    fn next(&mut self, bytes: usize) -> &mut [u8] {
+        if self.room.len() < self.length + bytes {
+            self.room.resize(self.length + bytes + SHORT_BYTES, 0);
+        }
+        &mut self.room[self.length..][..bytes]
+    }
+
+    #[inline(always)]
+    fn put_number(&mut self, number: u64) {
+        let (room, mut length) = (self.next(SHORT_BYTES), 0);
+        spell(number, |byte| (room[length], length) = (byte, length + 1));
+        self.length += length;
+    }
+
+    fn put_table(&mut self, cut: CutNumber, table: TableId, pins: &LastPins) {
         self.tables[self.next_place] = Some(table);
         self.next_place = (self.next_place + 1) % PLACES;
-        self.bytes.extend(table.0.to_le_bytes());
+        self.put(&table.0.to_le_bytes(), 4);
         for pin in [pins.pinned, pins.lasting] {
             // A pin that is too old to name passes for a later one, which saves more versions and never fewer.
-            push_number(&mut self.bytes, pin.map_or(0, |pin| cut.0.saturating_sub(pin.0).clamp(1, AGE_MAX)));
+            self.put_number(pin.map_or(0, |pin| cut.0.saturating_sub(pin.0).clamp(1, AGE_MAX)));
         }
     }
 
     #[cold]
-    fn put_long_length(&mut self, at: usize, length: usize) {
-        let end = self.bytes.len();
-        push_number(&mut self.bytes, length as u64);
-        let added = self.bytes.len() - end;
-        self.bytes[at..].rotate_right(added);
-        self.bytes.remove(at + added);
+    fn insert_long_length(&mut self, at: usize, length: usize) {
+        let (end, mut digits) = (self.length, 0);
+        spell(length as u64, |_| digits += 1);
+        self.next(digits);
+        self.room.copy_within(at + 1..end, at + digits);
+        self.length = end + digits - 1;
+        let mut places = self.room[at..].iter_mut();
+        spell(length as u64, |byte| *places.next().expect("they have been counted") = byte);
     }
 
     /// The entries so far.
     pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+        &self.room[..self.length]
     }
 
     /// Begins another chunk.
     pub fn clear(&mut self) {
-        self.bytes.clear();
-        (self.tables, self.next_place) = ([None; PLACES], 0);
+        (self.length, self.tables, self.next_place) = (0, [None; PLACES], 0);
     }
 }
 
@@ -266,7 +311,7 @@ mod tests {
             maker.clear();
             for (table, bit, length) in made {
                 let (id, runs) = ((TableId(table), LINE_BYTES << bit), Vec::from_iter((0..length).map(|it| it as u8)));
-                maker.push(CUT, id, &pins_of(table), |bytes| bytes.extend(&runs));
+                maker.push(CUT, id, &pins_of(table), |it| it.put(&[&runs[..], &[9; 20]].concat(), length));
                 expected.push((id, pins_of(table), runs));
             }
             let read = |bytes: &[u8]| {

@@ -87,6 +87,7 @@ impl Lane {
     }
 
     /// Sets aside the changes to those of these records whose shards this node logs, in memory or on disk.
+    #[inline(never)]
     fn log(&mut self, work: &CutWork, records: Range<usize>) {
         self.logged.resize_with(work.role.map.shards.len(), ChunkMaker::default);
         for record in &self.plan.records()[records] {
@@ -94,8 +95,8 @@ impl Lane {
             if (duty.logs || duty.serves && self.has_redo_log) && record.has_edits() {
                 let (Store { shape, pinned, .. }, chunk) =
                     (&work.stores[usize::from(record.store)], &mut self.logged[record.shard.index()]);
-                let push_runs = |runs: &mut _| self.plan.push_runs(work.gathered.bytes(), record, runs);
-                chunk.push(work.cut, (shape.table, record.offset), pinned, push_runs);
+                let put_runs = |chunk: &mut _| self.plan.put_runs(work.gathered.bytes(), record, chunk);
+                chunk.push(work.cut, (shape.table, record.offset), pinned, put_runs);
                 if chunk.bytes().len() >= CHUNK_BYTES {
                     self.full.push((record.shard, chunk.bytes().to_vec()));
                     chunk.clear();

@@ -10,6 +10,7 @@ use crate::node::scan::Handover;
 use crate::node::store::{Store, find_store};
 use crate::wire::edits::{self, Edit, Pattern};
 use crate::wire::inbox::{self, Entry, Group};
+use crate::wire::log::ChunkMaker;
 use farline_verbs::rules::Rule;
 use std::ops::Range;
 
@@ -66,6 +67,7 @@ struct Checked {
     /// Where it first came among the gathered bytes, and where it is among the plan's edits.
     bytes: Range<usize>,
     edits: Range<usize>,
+    operand_bytes: usize,
 }
 
 #[derive(Debug, Default)]
@@ -133,9 +135,11 @@ impl Plan {
     }
 
     /// Appends the record's edits, as the log holds them.
-    pub fn push_runs(&self, bytes: &[u8], record: &Planned, runs: &mut Vec<u8>) {
+    #[inline(always)]
+    pub fn put_runs(&self, bytes: &[u8], record: &Planned, chunk: &mut ChunkMaker) {
         for (pattern, operands) in self.runs(record) {
-            Pattern::at(bytes, &pattern.bytes).push_run(runs, &bytes[operands..]);
+            chunk.put(&bytes[pattern.bytes.start..], pattern.bytes.len());
+            chunk.put(&bytes[operands..], pattern.operand_bytes);
         }
     }
 
@@ -234,6 +238,7 @@ impl Plan {
                 store,
                 bytes: group.pattern_range.clone(),
                 edits: first_edit..self.edits.len(),
+                operand_bytes: pattern.operand_bytes(),
             });
             self.patterns.len() as u32 - 1
         })

@@ -104,7 +104,7 @@ impl Feed {
         let table_bytes = source.metadata.shard_bytes().saturating_mul(served.len() as u64);
         let limit = table_bytes.saturating_mul(RENEWAL_FACTOR).max(self.sizes.renewal_bytes_min);
         let based_at = |feed: &Feed, shard| feed.tips.get(&shard).and_then(|tip| tip.based_at_bytes);
-        let is_due = |feed: &Feed, shard| based_at(feed, shard).is_none_or(|at| feed.log_bytes - at >= limit);
+        let is_due = |feed: &Feed, shard| based_at(feed, shard).is_none_or(|at| feed.log_bytes - at > limit);
         if is_due(self, CATALOG) {
             self.write_catalog(source);
         }

@@ -98,7 +98,8 @@ fn entries_and_their_copies_in_the_log_do_what_the_edits_would() {
                 unlocked.extend(group.frees_locks.then_some((group.table, entry.offset)));
                 let (mut slot, mut replayed, mut log) = (vec![7; 688], vec![7; 688], vec![0; 8]);
                 edits::apply(group.pattern(bytes).edits(record_words), bytes, entry.operands, &mut slot);
-                group.pattern(bytes).push_run(&mut log, &bytes[entry.operands..]);
+                log.extend(&bytes[group.pattern_range.clone()]);
+                log.extend(&bytes[entry.operands..][..group.pattern(bytes).operand_bytes()]);
                 edits::apply_runs(&log, 8..log.len(), record_words, &mut replayed);
                 assert_eq!(slot, replayed);
                 assert!(!group.has_edits() || applied.insert((group.table, entry.offset), slot).is_none());
