@@ -10,3 +10,5 @@ packets are what runs short, and a move cost 50 to 100 CPU-µs against 8. So, be
 3. Does it gain anything that a relay [holds its writes](held-writes.md) to an agent that is behind? Neither the simulator nor one machine showed a gain.
 
 Fewer machines would not do, since the waits come from the slowest of many, and the cost from the number of peers. Short runs on 128 million records are enough.
+
+While the machines were at hand, three questions were added: what a failure at peak costs now that an epoch ends with a tail, what one engine for a machine's workers could gain at most, and whether 2 billion records change anything.

@@ -91,7 +91,7 @@ class Machine:
     began = time.monotonic()
 
     def __init__(self, number, home=None):
-        self.number, self.address, self.boots = number, f"10.77.0.{number}", 0
+        self.number, self.address, self.boots = number, f"10.91.0.{number}", 0
         self.node = f"{self.address}:7400"
         self.folder = Path(os.environ["LAB_FOLDER"], f"m{number}")
         self.home, self.data = home or self.folder / "home", self.folder / "scratch/farline"

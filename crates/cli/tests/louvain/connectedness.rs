@@ -111,7 +111,8 @@ fn communities_of_any_size_that_have_fallen_into_many_pieces_are_split() {
         let share = String::from_iter(graph.split_inclusive('\n').skip(part).step_by(3));
         scene.write(&format!("share{part}"), &share);
         scene.start_stepped(&format!(
-            "louvain share{part} --no-header --workers 1 --json --out out{part} --run test --parts 3 --part {part}"
+            "louvain share{part} --no-header --columns 1,2,3 --workers 1 --json --out out{part} \
+             --run test --parts 3 --part {part}"
         ))
     });
     let held = lead_all_to(&mut parts, "moving");
