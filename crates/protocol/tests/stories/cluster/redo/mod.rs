@@ -1,10 +1,11 @@
-//! The redo log on one disk (P2 to P4). Each node of a `Story` writes to a `disk` in memory.
+//! The redo log on one disk (P2 to P4), and its `receipts` (P5 to P8). Each node of a `Story` writes to a `disk` in memory.
 //!
 //! Whatever a disk says that it reaches is replayed from what a power cut would leave, and compared with the updates.
 
 mod chains;
 mod disk;
 mod endings;
+mod receipts;
 mod sample;
 
 use super::whole_records::add_to;
