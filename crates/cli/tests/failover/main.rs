@@ -21,6 +21,7 @@ mod salvage;
 mod shortage;
 mod surroundings;
 mod survivors;
+mod tails;
 mod tally;
 mod throttle;
 mod trailing;
