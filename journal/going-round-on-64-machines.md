@@ -16,7 +16,7 @@ While the machines were at hand, three questions were added: what a failure at p
 ## The runs
 
 These are 64 virtual machines of 8 cores, with a node and 8 workers on each, TLS, and 128 million records. Each row is one run of 15 s by `scripts/one-of-many`, in this order, and none had a violation.
-"New" is the product of `b4f7bf21`. **It was a good draw:** the median machine lost at most 1% of its time to its host, and the worst four 15 to 58%. The draw on which 3f631199 made 1.0 million lost 13 to 16% at the median.
+"New" is `b4f7bf21`, but for a few lines of the redo log, which was off. **It was a good draw:** the median machine lost at most 1% of its time to its host, and the worst four 15 to 58%. The draw on which 3f631199 made 1.0 million lost 13 to 16% at the median.
 
 | Build and settings | Window | M moves/s | M reads/s | Move p50 / p99, ms | Read p50 / p99 | Queue, lock, post, commit | Longest wait, s | Cores | Bytes a move |
 | --- | --: | --: | --: | --- | --- | --- | --: | --: | --: |
