@@ -153,6 +153,9 @@ pub const SILENCE_LIMIT: Duration = Duration::from_millis(1000);
 /// then it holds up only what waits for settling, so a writer's places must last as long. One that stayed that slow for good
 /// would make each of the trips of a failover as long.
 pub const LAG_MAX: Duration = SILENCE_LIMIT;
+/// One that stands still is set aside sooner, when it has owed a probe's response for this long. Its shards' locks wait for it,
+/// and the writers must have joined again well within their 2 s. The limit leaves a pause of 300 ms alone.
+pub const STALL_MAX: Duration = Duration::from_millis(450);
 /// A monitor of a crowd that hears most members late waits up to this much longer.
 pub const FLOODED_SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A node that keeps standing still for this long, and hardly runs between, is late even if most others do the same.
@@ -283,6 +286,12 @@ const _: () = assert!(
     total_ms(&[PROBE_INTERVAL, TICK, COPY_READ_TIME, DELAY_LIMIT, TICK, CLIENT_RETRY_INTERVAL]) <= 400
 );
 const _: () = assert!(total_ms(&[VIEW_STALE_AFTER, EXPIRY_INTERVAL]) <= 400);
+// Where members may lag, one of 64 that stops holds no update up for as long as a ready line lasts. One that pauses stays.
+const _: () = assert!(
+    total_ms(&[RETRY_INTERVAL_MAX, STALL_MAX, TICK, CHANGE_ALLOWANCE, VIEW_STALE_AFTER, COMMIT_ALLOWANCE])
+        < READY_AGE_MAX.as_millis()
+);
+const _: () = assert!(total_ms(&[Duration::from_millis(300), CUT_TIME_MAX]) <= STALL_MAX.as_millis());
 // One that is paused for 3 s has none of its shards copied.
 const _: () = assert!(total_ms(&[Duration::from_secs(3), SILENCE_LIMIT]) <= LOST_AFTER.as_millis());
 // However often that happens to it, it is active again 5 s after it wakes.

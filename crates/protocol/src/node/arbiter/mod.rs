@@ -293,7 +293,7 @@ impl Arbiter {
                     let place = place_at(metadata, table, key % (1 << LINE_BITS) * LINE_BYTES);
                     let place =
                         place.filter(|it| span.lies_within(it.record_words())).ok_or(Obstacle::Malformed)?;
-                    self.wanted.push_back(Lookup { key, place, span });
+                    self.wanted.push_back(Lookup { key, place, span, tries: 0 });
                     self.lacking.push(key);
                 }
             }

@@ -10,7 +10,7 @@ use crate::node::context::Shared;
 use crate::node::delays::Gauge;
 use crate::timing::{
     DELAY_LIMIT, FLOODED_SILENCE_MAX, LAG_MAX, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN, PROBATION,
-    RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT, WAITS_PER_MOVE,
+    RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT, STALL_MAX, WAITS_PER_MOVE,
 };
 use std::time::Duration;
 
@@ -55,6 +55,9 @@ impl FailureDetector {
                 late.retain(|&index| index == map.sequencer().index());
                 late.extend(delays.slow_for(LAG_MAX, now));
             }
+            let stalled = STALL_MAX + self.probes.usual(now);
+            late_with_probes
+                .extend((0..self.nodes.len()).filter(|&it| self.probes.gauges[it].silence(now) > stalled));
         }
         // Touching a new table's memory slows a node's work, and is no fault.
         late_with_cuts.retain(|&index| {

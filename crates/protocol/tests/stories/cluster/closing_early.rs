@@ -210,6 +210,35 @@ fn cuts_that_go_by_a_tree_close_and_settle_whichever_member_lags() {
 }
 
 #[test]
+fn an_update_waits_for_the_lock_of_a_member_that_has_stopped_for_less_than_a_second() {
+    let mut story = Story::new();
+    story.rig.freeze(story.others[0]);
+    story.submit(first, &[story.step(Action::Plain(Change::AddInteger), 1)]);
+    assert!(story.is_done_within(900));
+    story.await_commit_of(first);
+}
+
+/// It has just applied a cut as promptly as any other.
+#[test]
+fn the_arbiter_reads_a_value_elsewhere_if_a_replica_is_late() {
+    let mut story = Story::under_one_map();
+    for (node, word) in story.others.clone().into_iter().zip(2..) {
+        story.rig.hold(move |it| it.to == node && it.is_fetch());
+        let bound = |id| Step {
+            place: story.table.place(id),
+            operand: 0,
+            span: Span::new(8 * word, 8),
+            action: Action::Bound(Comparison::Equal, Collation::Unsigned),
+        };
+        let steps = Vec::from_iter((0..RECORDS).map(bound));
+        story.submit(first, &steps);
+        assert!(story.is_done_within(2 * PROMPT_MS), "it waits for node {node}");
+        assert!(story.rig.is_holding());
+        story.await_commit_of(first);
+    }
+}
+
+#[test]
 fn a_writer_that_has_been_idle_need_not_join_again() {
     let mut story = Story::new();
     story.rig.run(10_000);
