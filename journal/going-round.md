@@ -1,6 +1,7 @@
 # Going round slow machines
 
-**Only the ground has been laid.** [The rules](../model/going-round/rules.md) of design E are modelled, a missing post [is an error](missing-posts.md), and the checkers run clusters of 8 to 16 machines. Nothing goes round anybody yet.
+From eight machines on, cuts close without the members that lag, and any three of five witnesses do. This entry has the plan for that, [what was built](#what-was-built), and what each part gains.
+[The rules](../model/going-round/rules.md) are modelled, and a missing post [is an error](missing-posts.md).
 
 **The problem.** Among 64 shared machines four or five are slow at any moment, and every batch, cut and large call waits for the last of them. 3f631199 made 1.0 million moves a second there, with a p99 of 2.2 s,
 on machines that were two thirds idle. The design's bare messages carried 8.4 to 9.0 million at a p99 of 167 ms, where those of the present protocol carried 1.6 to 2.8.
@@ -19,7 +20,9 @@ The design had left two things unmodelled. Both are now switches of `epochs.pml`
 **A drained partner.** It is safe, if the node ends only when a map without it has opened. A partner need hold no shard and no log, so nothing else shows that it is needed. To end at the seal is too early as well.
 I had expected the missing `Ending` to show as a lost update. It shows first as a map that never opens, since the coordinator sees the gap.
 
-Not modelled: the change between five witnesses and three, the lease across it, and a salvage at the crossing.
+**Five witnesses and three.** `crossing.pml` has the change between them, and the lease across it. It was written just after the code, not before. It found nothing that the design lacked, and shows that its two unmodelled clauses on the lease are both needed.
+
+Not modelled: what a salvage at the crossing keeps.
 
 ## The simulator's clusters of 8 to 16
 
@@ -35,7 +38,7 @@ Seeds from 20,000,000,000 have these faults. `tests/sizeable.rs` fails if one of
 
 ## Step 2: cuts close without the laggards
 
-This is a plan, from reading `e1a8a69e` and what has changed since. A trial revert merged 69 of its 88 files and left 30 conflicts in 19, and the applier has changed again since.
+This was the plan, from reading `e1a8a69e` and what has changed since. A trial revert merged 69 of its 88 files and left 30 conflicts in 19, and the applier has changed again since.
 So port it rule by rule, with F held at 0 until the last commit. Every commit before that can then pass the present tests.
 
 | Rule | What it says | Where |
@@ -76,3 +79,50 @@ The order: `Cut::settled` and the tail (D6); places and the rest of settling (D5
 
 Three more belong to step 3. Replay frees every lock and saves no recent version, so fetched entries must go to `Plan`. A partner must filter a batch for the member that asks, or that reads 21 times its share.
 And a slow machine is short of packets, so writers must stop posting to it, not merely stop waiting.
+
+## What was built
+
+D6 and D7 never came back, since step 4 was ready in time. The rest follows the plan, with these choices.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Who says `--wait-for-all`? | Each founder, in its `Member`. The first map takes it from them, so a restore that founds a cluster needs no word of its own. | A field of the configuration store. Founders that are added by another founder would not have set it. |
+| How does a laggard check the cuts that it stores? | Only the first against the metadata, and each later one when its turn comes. | `can_take_after`, as before. It goes through the whole tail for each cut, which is quadratic just while a member catches up, and it had to know every event. |
+| Do pins hold the cuts up? | No. Only their callers wait for settling, as those of joins do. | To settle first. One long read would then stop all updates for as long as a member lags. |
+| Which load counts until settling? | The writer's share of the cluster's, which bounds memory. | Its window too, as before. That is sized for one trip, so a writer would stop at the first laggard. |
+| Places for a second? | 96 further ones, used only while the usual one is taken, and 16 ms between batches beyond 64. They cost 293 GiB of addresses. | 128 for all, which has every cluster touch four times the memory. The lowest free place, which a partner's copies could not find without a heading. |
+| An idle writer? | It goes on with heartbeats for a minute, so nothing changes on the sequencer, and a dead one still goes after 800 ms. | A longer patience for writers that have said they are idle. One may take a lock just after saying so, and dead ones would keep their ids. |
+| Which five witnesses? | The holders of one shard as before, and two more that the map names. | Five that are free of any shard. The choice of the sequencer would have had to be written again. |
+
+**When is a member set aside?** It took three tries.
+
+1. *When one response is a second late.* That let a member stay whose every response took 900 ms. A change of map takes five or more trips to each member, so one crash would have missed the 5 s.
+2. *When it has given no prompt response for a second,* where prompt is within 200 ms. That covers silence, a growing lag and steady slowness in one rule.
+   But on 64 machines a member that was frozen at peak then held every worker up for 1.65 to 2.2 s, since its shards' locks wait for it.
+3. *That, or after 450 ms of silence.* The 450 ms can go once locks no longer wait for one replica.
+
+**Two things that the plan missed.** A new replica refused slots only from its very next cut, so one that lagged could copy cuts which a salvage might lose.
+And the arbiter's one request to each replica has the values of many batches. Once slow members were no longer set aside, each of them held all those up, so it now asks the next replica. That has not been timed on many machines.
+
+**Trap 2 costs more than F suggests.** Among 64 machines with 1,024 shards, five laggards hold all the replicas of some shard one time in five, and eight do so three times in four. So a cut waits for about the seventh slowest, not the twenty-second. This is arithmetic.
+
+### What each part gains
+
+These are from `bench moves --records 1000000 --workers 2 --window 1024 --seconds 8`, on 12 nodes that share four cores, under TLS and in the development profile. One node after another, but never the sequencer, stands still for 300 ms of every 400.
+Each row is three runs in turn with the others, with every answer checked. Other work kept the machine busy, so compare each run with its own calm rate.
+
+| | Calm, thousand moves/s | Share of that kept | Move p99, ms | Read p99, ms | New maps |
+| --- | --- | --- | --- | --- | --- |
+| *Before batches went round:* waiting for all | 107, 99, 102 | 14, 32, 22% | 373 to 390 | 14 to 306 | 13 to 36 |
+| Steps 2, 4 and 5 | 87, 106, 128 | 29, 26, 21% | 323 to 336 | 13 to 17 | 0 |
+| *With step 3, on a busier machine:* waiting for all | 71, 66, 73 | 12, 18, 12% | 396 to 822 | 308 to 315 | 12 to 21 |
+| Steps 2 to 5 | 55, 56, 56 | 58, 77, 85% | 292 to 298 | 25 to 46 | 0 |
+| The same, but every cut settles before it closes | 39, 51, 62 | 26, 25, 17% | 361 to 386 | 29 to 45 | 0 |
+| The same, but with three witnesses | 36, 58, 68 | 85, 64, 62% | 325 to 344 | 300 | 0 |
+| The same, but with 32 places | 37, 55, 77 | 74, 53, 41% | 313 to 317 | 22 to 33 | 0 |
+
+- Step 2 without step 3 ends the changes of map, and gains no moves, as trap 20 said. With step 3 it triples them.
+- Five witnesses take the reads' p99 from 300 ms to about 35. What they add to the rate is within the noise.
+- The further places seem to be worth a sixth of the calm rate, but the runs overlap.
+- The moves' p99 is still a whole stall, since one lock in twelve has its primary there. That is for step 6.
+- **Calm machines pay.** In six short runs each, in turn, going round made 44,500 moves a second and waiting for all 51,000. It sent 16% more bytes, and its appliers also write the log.
