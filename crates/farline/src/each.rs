@@ -111,7 +111,7 @@ impl Client {
                 client.start_reads(serials.start, &mut sets, started);
             }
             if ended == started {
-                client.spare_sets = sets;
+                client.keep_for_next(sets);
                 return failure.map_or_else(|| Ok(found.into_iter().flatten().collect()), Err);
             }
             client.poll_for_rows(Duration::MAX);
@@ -174,7 +174,7 @@ impl Client {
         let first_serial = client.take_serials(count)?;
         client.start_reads(first_serial, &mut sets, count);
         client.untaken += count;
-        client.spare_sets = sets;
+        client.keep_for_next(sets);
         Ok(())
     }
 

@@ -19,6 +19,8 @@ use std::sync::Arc;
 
 /// To take a longer update in may last long enough to pass for a stop, unless the watcher is awake.
 const UNWATCHED_STEPS_MAX: usize = 1024;
+/// A client keeps room for so many records and sets between its calls.
+const SPARE_ITEMS_MAX: usize = 1 << 21;
 /// So many records of any size fit in one read.
 const UNWEIGHED_RECORDS_MAX: usize = READ_WORDS_MAX / (u16::MAX as usize).div_ceil(8);
 
@@ -126,11 +128,19 @@ impl Client {
         }
         let options = ReadOptions { at: at.map(|at| at.0), selection };
         client.give_reads(token, |engine, deadline| engine.read_with(token, deadline, &sets.places, options));
-        client.spare_sets = sets;
+        client.keep_for_next(sets);
         Ok(())
     }
 
-    /// Give the result back to `spare_sets` afterwards.
+    /// Keeps their arrays for the next call, unless those are very large.
+    #[inline]
+    pub(crate) fn keep_for_next(&mut self, sets: Sets) {
+        if sets.places.capacity() + sets.tags.capacity() <= SPARE_ITEMS_MAX {
+            self.spare_sets = sets;
+        }
+    }
+
+    /// Give the result to [`keep_for_next`](Self::keep_for_next) afterwards.
     #[inline]
     pub(crate) fn check_sets(
         &mut self,

@@ -45,6 +45,22 @@ impl Records {
         T::decode(&run.bytes[run.find(field.range()).expect("this field is not among those that were read")])
     }
 
+    /// One field of every record, in order. It panics as [`get`](Self::get) would for any of them, and costs less.
+    #[inline]
+    pub fn values<T: FieldType>(&self, field: Field<T>) -> impl ExactSizeIterator<Item = T::Value<'_>> {
+        let mut runs = self.0.runs(0..self.len());
+        let (bytes, stride, range) = runs.next().map_or((&[][..], 1, 0..0), |run| {
+            let is_of_table = self.is_in_table_of(run, field) && runs.next().is_none();
+            assert!(is_of_table, "some record is not in the table of this field");
+            (
+                run.bytes,
+                run.stride(),
+                run.find(field.range()).expect("this field is not among those that were read"),
+            )
+        });
+        bytes.chunks_exact(stride).map(move |record| T::decode(&record[range.clone()]))
+    }
+
     /// Whether all of the record at `index` was read, and not only [some fields](crate::Fields).
     pub fn is_whole(&self, index: usize) -> bool {
         self.0.is_whole(index)

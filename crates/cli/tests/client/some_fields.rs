@@ -60,6 +60,30 @@ fn they_are_read_submitted_and_exported() {
 }
 
 #[test]
+fn a_field_of_all_the_records_comes_at_once_and_only_from_its_own_table() {
+    let cluster = cluster(Disorder::Mild);
+    let mut client = connect(&cluster);
+    let table = loaded(&mut client);
+    let (small, last) = (table.field::<u8>("small").unwrap(), table.field::<u32>("last").unwrap());
+    let ids = [7, 3, 7, 200];
+    let some = client.read_fields(&table.select(["small"]).unwrap(), None, ids).unwrap();
+    let whole = client.read(&table, &ids).unwrap();
+    assert!(some.values(small).map(u64::from).eq(ids) && whole.values(small).map(u64::from).eq(ids));
+    assert!(whole.values(last).eq((0..4).map(|index| whole.get(index, last))));
+    assert_eq!(client.read(&table, &[]).unwrap().values(last).len(), 0);
+    assert!(std::panic::catch_unwind(|| some.values(last).len()).is_err());
+
+    let other = client.create_table("other", &Schema::new().plain("word", Type::U64), 2).unwrap();
+    client.load(&other, 0, &bytes(50, 0..16)).unwrap();
+    let mixed =
+        client.read_set([table.record(1), table.record(2), other.record(1), other.record(0)]).unwrap();
+    assert!(std::panic::catch_unwind(|| mixed.values(small).len()).is_err());
+    let expected = [bytes(2, 0..108), bytes(50, 8..16), bytes(50, 0..8)].concat();
+    assert_eq!(Vec::from_iter(mixed.pieces(1..4)).concat(), expected);
+    assert!(table.all_fields().append_rows(&mixed, 1..3, &mut Vec::new()).is_err());
+}
+
+#[test]
 fn a_mistake_is_named() {
     let cluster = cluster(Disorder::Mild);
     let mut client = connect(&cluster);

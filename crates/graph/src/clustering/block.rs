@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use farline::{Client, Completion, Error, Records, Snapshot};
 
-use super::level::{Entry, Fetch, Level, Moves};
+use super::level::{Fetch, Level, Moves};
 use super::numbering::{Numbering, Tally};
 use super::share::Share;
 use crate::crew::Crew;
@@ -36,7 +36,7 @@ pub struct Marks {
 /// Some vertices, and what the store says of their neighbourhoods.
 #[derive(Default)]
 pub struct Block {
-    /// For its first read. While most vertices are alone, the totals that matter are in the neighbours' own records.
+    /// For its first read, which has the labels. While most vertices are alone, the totals that matter are in the neighbours' own records.
     fetch: Fetch,
     /// Those that are not over.
     visits: Vec<Visit>,
@@ -165,11 +165,17 @@ impl Block {
 
     fn absorb(&mut self, level: &Level, records: &Records) {
         if self.has_marks {
-            return self.totals.extend(level.entries_in(records, Fetch::TOTALS).map(|entry| entry.total));
+            return self.totals.extend(level.totals_in(records));
         }
-        for Entry { label, group, total, .. } in level.entries_in(records, self.fetch) {
-            self.marks.push(Marks { label, group });
-            self.totals.extend(self.fetch.total.then_some(total));
+        let labels = level.labels_in(records);
+        match level.shifts_in(records, self.fetch) {
+            None => self.marks.extend(labels.map(|label| Marks { label, group: label })),
+            Some(shifts) => self.marks.extend(
+                labels.zip(shifts).map(|(label, shift)| Marks { label, group: label.wrapping_add(shift) }),
+            ),
+        }
+        if self.fetch.total {
+            self.totals.extend(level.totals_in(records));
         }
         self.has_marks = self.marks.len() == self.places.keys().len();
         match self.fetch.total {

@@ -162,18 +162,33 @@ impl Level {
         Ok(self.table.select(names.into_iter().filter(|it| it.0).map(|it| it.1))?)
     }
 
-    pub fn entries_in(&self, records: &Records, fetch: Fetch) -> impl Iterator<Item = Entry> {
-        (0..records.len()).map(move |at| {
-            let get = |is_fetched, field| if is_fetched { records.get(at, field) } else { 0u32 };
-            let label = get(fetch.label, self.label);
-            Entry {
-                total: if fetch.total { records.get(at, self.total) } else { 0 },
-                label,
-                group: label.wrapping_add(get(fetch.group, self.shift)),
-                coarse: get(fetch.coarse, self.coarse),
-                heir: get(fetch.coarse, self.heir),
+    pub fn labels_in(&self, records: &Records) -> impl Iterator<Item = u32> {
+        records.values(self.label)
+    }
+
+    /// The distance of each one's group from its label, if that was fetched.
+    pub fn shifts_in(&self, records: &Records, fetch: Fetch) -> Option<impl Iterator<Item = u32>> {
+        fetch.group.then(|| records.values(self.shift))
+    }
+
+    pub fn totals_in(&self, records: &Records) -> impl Iterator<Item = i64> {
+        records.values(self.total)
+    }
+
+    /// Gives the first of the `entries`, which are all zeros, what was fetched of the `records`.
+    fn fill(&self, entries: &mut [Entry], records: &Records, fetch: Fetch) {
+        let mut set = |is_fetched: bool, field: Field<u32>, set: fn(&mut Entry, u32)| {
+            if is_fetched {
+                entries.iter_mut().zip(records.values(field)).for_each(|(entry, value)| set(entry, value));
             }
-        })
+        };
+        set(fetch.label, self.label, |entry, label| (entry.label, entry.group) = (label, label));
+        set(fetch.group, self.shift, |entry, shift| entry.group = entry.label.wrapping_add(shift));
+        set(fetch.coarse, self.coarse, |entry, coarse| entry.coarse = coarse);
+        set(fetch.coarse, self.heir, |entry, heir| entry.heir = heir);
+        if fetch.total {
+            entries.iter_mut().zip(self.totals_in(records)).for_each(|(entry, total)| entry.total = total);
+        }
     }
 
     /// Empties `moves`, and returns their number. Each is one update, which takes a vertex and its degree from one community to another.
@@ -229,8 +244,7 @@ impl Level {
             }
             crew.client.poll(Duration::from_millis(100));
             while let Some(Completion::Read { tag: first, result }) = crew.client.next_completion() {
-                let places = entries[first as usize..].iter_mut();
-                places.zip(self.entries_in(&result?, fetch)).for_each(|(place, entry)| *place = entry);
+                self.fill(&mut entries[first as usize..], &result?, fetch);
                 open -= 1;
             }
         }
