@@ -7,35 +7,56 @@
 use crate::Time;
 use crate::map::{PARTNERS, Teams};
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, MemberIndex};
+use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Cut, Metadata};
 use crate::node::context::{Role, Shared, purpose};
-use crate::timing::{RETRY_INTERVAL, SILENCE_LIMIT, retry_interval};
+use crate::timing::{LAG_MAX, RETRY_INTERVAL, RETRY_INTERVAL_MAX, retry_interval};
 use crate::wire::fetching::{CopyQuestion, FetchedPost, Unfound};
 use crate::wire::inbox::{Posted, Session};
-use crate::wire::layout::PLACES;
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Outbox, Region};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// A member's inboxes, what it has applied, and the cuts that follow.
+type Holdings<'a> = (&'a Region, &'a Metadata, &'a VecDeque<Cut>);
 
 /// How one team is being asked.
 #[derive(Clone, Copy, Debug, Default)]
 struct Asking {
     /// The serial of the question that each partner has yet to answer. It gets no other meanwhile.
     under_way: [Option<u32>; PARTNERS],
+    /// Who was asked last, and when.
     last_rank: usize,
-    /// How many answers in a row have brought nothing.
+    last_asked: Time,
+    /// How many have been asked since the last answer, and how many answers in a row have brought nothing.
+    unanswered: u32,
     in_vain: usize,
     next_question: Time,
+}
+
+impl Asking {
+    /// Who is to be asked next, if anybody can be.
+    fn next_rank(&self, partners: [MemberIndex; PARTNERS], me: MemberIndex) -> Option<usize> {
+        let mut ranks = (1..=PARTNERS).map(|step| (self.last_rank + step) % PARTNERS);
+        ranks.find(|&rank| self.under_way[rank].is_none() && partners[rank] != me)
+    }
 }
 
 /// It lasts for one epoch.
 #[derive(Debug, Default)]
 pub struct Fetched {
     posts: BTreeMap<(Incarnation, BatchNumber), Vec<u8>>,
-    teams: Option<(Teams, Vec<Asking>)>,
+    /// Once a post has been missing.
+    teams: Option<Teams>,
+    askings: Vec<Asking>,
+    /// How long the last answer took for which it was still waiting.
+    trip: Duration,
     /// The last cut that has lacked posts, since when, and whether that has been logged.
-    lacking: (CutNumber, Time, bool),
+    lacking: CutNumber,
+    since: Time,
+    is_logged: bool,
 }
 
 impl Fetched {
@@ -45,7 +66,10 @@ impl Fetched {
 
     /// Drops the posts of the `cut` that follows the `metadata`, once that has been applied.
     pub fn forget(&mut self, metadata: &Metadata, cut: &Cut) {
-        for advance in cut.advances.iter().take(if self.posts.is_empty() { 0 } else { usize::MAX }) {
+        if self.posts.is_empty() {
+            return;
+        }
+        for advance in &cut.advances {
             let writer = metadata.sessions[&advance.writer_id].0;
             self.posts
                 .extract_if((writer, BatchNumber(0))..=(writer, advance.batch), |_, _| true)
@@ -53,98 +77,107 @@ impl Fetched {
         }
     }
 
-    /// To be called while the first of the `unapplied` cuts lacks posts.
-    pub fn ask(
-        &mut self,
-        shared: &mut Shared,
-        role: &Role,
-        (inboxes, metadata, unapplied): (&Region, &Metadata, &VecDeque<Cut>),
-        outbox: &mut Outbox,
-    ) {
-        let (teams, askings) = self.teams.get_or_insert_with(|| {
-            let teams = Teams::of(&role.map);
-            let askings = vec![
-                Asking { last_rank: role.me.index() % PARTNERS, ..Asking::default() };
-                teams.all().len()
-            ];
-            (teams, askings)
-        });
-        let (cut, since, is_logged) = &mut self.lacking;
-        if std::mem::replace(cut, metadata.cut.next()) != metadata.cut.next() {
-            (*since, *is_logged) = (shared.now, false);
-            let answered = askings.iter_mut().filter(|it| it.under_way[it.last_rank].is_none());
-            answered.for_each(|it| (it.in_vain, it.next_question) = (0, shared.now));
+    /// To be called while the member's next cut lacks posts.
+    pub fn ask(&mut self, shared: &mut Shared, role: &Role, holdings: Holdings, outbox: &mut Outbox) {
+        let teams = self.teams.take().unwrap_or_else(|| Teams::of(&role.map));
+        self.askings
+            .resize(teams.all().len(), Asking { last_rank: role.me.index() % PARTNERS, ..Asking::default() });
+        let waited = self.note_wait(shared.now, holdings.1.cut.next());
+        let due = Vec::from_iter(self.askings.iter().map(|asking| shared.is_due(asking.next_question)));
+        for (team, batches) in
+            self.unfound(&teams, &due, holdings).into_iter().enumerate().filter(|it| due[it.0])
+        {
+            let (asking, partners) = (&mut self.askings[team], teams.all()[team]);
+            let mut pause = retry_interval(waited, RETRY_INTERVAL);
+            if let Some(rank) = asking.next_rank(partners, role.me).filter(|_| !batches.is_empty()) {
+                let (serial, map) = (shared.serials.take(purpose::FETCH), &role.map);
+                let question =
+                    CopyQuestion { cluster: map.cluster, epoch: map.epoch, member: role.me, batches };
+                let tag = tags::tag(purpose::FETCH, serial, team * PARTNERS + rank);
+                outbox.priority_rpc(
+                    role.peer(partners[rank]),
+                    tag,
+                    &message::encode(&Request::Copies(question)),
+                );
+                (asking.under_way[rank], asking.last_rank, asking.last_asked) =
+                    (Some(serial), rank, shared.clock.now);
+                // It may be this machine that is slow, and five answers would then only make it slower.
+                pause = (pause.max(2 * self.trip) * (1 << asking.unanswered)).min(2 * RETRY_INTERVAL_MAX);
+                asking.unanswered += 1;
+            }
+            asking.next_question = shared.now + pause;
+            shared.wake = shared.wake.min(asking.next_question);
         }
-        let waited = shared.now - *since;
-        if (askings.is_empty() || waited >= SILENCE_LIMIT / 2) && !std::mem::replace(is_logged, true) {
+        self.teams = Some(teams);
+    }
+
+    /// Returns for how long this `cut` has lacked posts.
+    fn note_wait(&mut self, now: Time, cut: CutNumber) -> Duration {
+        if std::mem::replace(&mut self.lacking, cut) != cut {
+            (self.since, self.is_logged) = (now, false);
+            for asking in self.askings.iter_mut().filter(|it| it.unanswered == 0) {
+                (asking.in_vain, asking.next_question) = (0, now);
+            }
+        }
+        let is_amiss = self.askings.is_empty() || now >= self.since + LAG_MAX / 2;
+        if is_amiss && !std::mem::replace(&mut self.is_logged, true) {
             tracing::error!(%cut, "not applying a cut, since a post is missing or damaged");
         }
-        let are_due = Vec::from_iter(askings.iter().map(|asking| shared.is_due(asking.next_question)));
-        if !are_due.contains(&true) {
-            return;
+        now - self.since
+    }
+
+    /// For each team that is `due`, its writers' batches of which the member has no post.
+    fn unfound(&self, teams: &Teams, due: &[bool], (inboxes, metadata, cuts): Holdings) -> Vec<Vec<Unfound>> {
+        if !due.contains(&true) {
+            return Vec::new();
         }
-        let mut questions = vec![Vec::new(); askings.len()];
-        let mut listed = BTreeMap::new();
-        for (position, cut) in unapplied.iter().enumerate() {
+        let (mut unfound, mut listed) = (vec![Vec::new(); due.len()], BTreeMap::new());
+        for (position, cut) in cuts.iter().enumerate() {
             for &Advance { writer_id, batch: last, .. } in &cut.advances {
-                let team = teams.index_of(writer_id).filter(|&team| are_due[team]);
+                let team = teams.index_of(writer_id).filter(|&team| due[team]);
                 // D8: a writer has no batch until its join has been applied here.
                 let Some((team, &(incarnation, ref outcome))) = team.zip(metadata.sessions.get(&writer_id))
                 else {
                     continue;
                 };
                 let before = listed.insert(writer_id, last).unwrap_or(outcome.last_batch);
-                for batch in (before.0..last.0).take(PLACES).map(|it| BatchNumber(it + 1)) {
+                for batch in (before.0..last.0).take(BATCHES_IN_FLIGHT).map(|it| BatchNumber(it + 1)) {
                     // A later cut's post that is torn shows when its turn comes.
                     let is_found = Posted::find(inboxes, Session { writer_id, incarnation }, batch)
                         .is_some_and(|posted| position > 0 || posted.is_whole(inboxes));
-                    if !is_found && !self.posts.contains_key(&(incarnation, batch)) {
-                        add(&mut questions[team], Unfound { writer_id, incarnation, first: batch, count: 1 });
+                    if !is_found && self.get(incarnation, batch).is_none() {
+                        add(&mut unfound[team], Unfound { writer_id, incarnation, first: batch, count: 1 });
                     }
                 }
             }
         }
-        for (team, batches) in questions.into_iter().enumerate().filter(|&(team, _)| are_due[team]) {
-            let (asking, partners) = (&mut askings[team], teams.all()[team]);
-            let is_idle = |&rank: &usize| asking.under_way[rank].is_none() && partners[rank] != role.me;
-            let rank = (1..=PARTNERS).map(|step| (asking.last_rank + step) % PARTNERS).find(is_idle);
-            asking.next_question = shared.now + retry_interval(waited, RETRY_INTERVAL);
-            shared.is_due(asking.next_question);
-            if let Some(rank) = rank.filter(|_| !batches.is_empty()) {
-                let serial = shared.serials.take(purpose::FETCH);
-                (asking.under_way[rank], asking.last_rank) = (Some(serial), rank);
-                send(
-                    role,
-                    outbox,
-                    partners[rank],
-                    tags::tag(purpose::FETCH, serial, team * PARTNERS + rank),
-                    batches,
-                );
-            }
-        }
+        unfound
     }
 
-    pub fn on_response(&mut self, metadata: &Metadata, label: Label, words: Option<&[u64]>) {
-        let asking = self.teams.as_mut().and_then(|(_, askings)| askings.get_mut(label.part / PARTNERS));
-        let Some(asking) = asking else { return };
-        if asking.under_way[label.part % PARTNERS].take_if(|serial| *serial == label.serial).is_none() {
+    pub fn on_response(&mut self, now: Time, metadata: &Metadata, label: Label, words: Option<&[u64]>) {
+        let (Some(asking), rank) = (self.askings.get_mut(label.part / PARTNERS), label.part % PARTNERS)
+        else {
+            return;
+        };
+        if asking.under_way[rank].take_if(|serial| *serial == label.serial).is_none() {
             return;
         }
         let had = self.posts.len();
         if let Some(Ok(Response::Copies(posts))) = words.map(message::decode) {
             for FetchedPost { writer_id, incarnation, batch, entries } in posts {
-                let session = metadata.sessions.get(&writer_id);
-                if session
-                    .is_some_and(|(writer, outcome)| *writer == incarnation && batch > outcome.last_batch)
-                {
+                let session = metadata.sessions.get(&writer_id).filter(|(writer, _)| *writer == incarnation);
+                if session.is_some_and(|(_, outcome)| batch > outcome.last_batch) {
                     self.posts.entry((incarnation, batch)).or_insert(entries);
                 }
             }
+            self.trip =
+                if rank == asking.last_rank { now.saturating_sub(asking.last_asked) } else { self.trip };
         }
-        asking.in_vain = if self.posts.len() > had { 0 } else { asking.in_vain + 1 };
-        if self.posts.len() > had {
+        let has_brought_any = self.posts.len() > had;
+        if has_brought_any {
             tracing::debug!(posts = self.posts.len() - had, "fetched posts from a partner");
         }
+        (asking.unanswered, asking.in_vain) = (0, if has_brought_any { 0 } else { asking.in_vain + 1 });
         // What none of them has is for others, or is on its way here.
         if asking.in_vain < PARTNERS {
             asking.next_question = Time::ZERO;
@@ -160,16 +193,4 @@ fn add(batches: &mut Vec<Unfound>, next: Unfound) {
         Some(last) => last.count += 1,
         None => batches.push(next),
     }
-}
-
-fn send(
-    role: &Role,
-    outbox: &mut Outbox,
-    partner: MemberIndex,
-    tag: farline_verbs::Tag,
-    batches: Vec<Unfound>,
-) {
-    let question =
-        CopyQuestion { cluster: role.map.cluster, epoch: role.map.epoch, member: role.me, batches };
-    outbox.priority_rpc(role.peer(partner), tag, &message::encode(&Request::Copies(question)));
 }

@@ -368,7 +368,7 @@ impl Replica {
             serving.for_each(|serving| serving.foresight.fetcher.on_response(label, words));
         } else if label.purpose == purpose::FETCH {
             for Membership { applier, .. } in self.membership.iter_mut() {
-                applier.fetched.on_response(&applier.metadata, label, words);
+                applier.fetched.on_response(shared.clock.now, &applier.metadata, label, words);
             }
         } else if let Some(sequencer) = self.sequencer() {
             sequencer.on_response(shared, label, words);

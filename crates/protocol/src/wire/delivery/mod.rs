@@ -143,7 +143,8 @@ impl Delivery {
     fn choose_copies(&mut self, now: Time, courier: &Courier) -> Time {
         let Some(partners) = &courier.partners else { return Time::MAX };
         let is_broken = |post: &&Post| matches!(post.state, State::Broken(_));
-        let broken = self.list.iter().filter(is_broken).map(|post| post.to);
+        let broken =
+            if self.has_unsent { &self.list[..] } else { &[] }.iter().filter(is_broken).map(|post| post.to);
         let suspects = Vec::from_iter(courier.suspects(now).chain(broken).filter_map(|it| self.position(it)));
         self.copy(courier, partners, suspects);
         let is_awaited = |post: &Post| post.state != State::Confirmed && !post.is_copied;

@@ -83,6 +83,10 @@ fn is_question(message: &Message) -> bool {
     matches!(message.request(), Some(Request::Copies(_)))
 }
 
+fn questions_so_far(rig: &Rig) -> usize {
+    rig.delivered.iter().filter(|(_, request)| matches!(request, Request::Copies(_))).count()
+}
+
 /// What the counters are, of all the records that a node serves, unless they differ.
 fn count_on(rig: &Rig, node: u16, table: Shape) -> Option<u64> {
     let registry = rig.hosts[&node].memory.registry();
@@ -143,7 +147,7 @@ fn a_member_that_stands_still_is_sent_few_posts_and_catches_up_with_few_question
     assert_eq!(rig.wire.iter().filter(|message| is_post_to(message, late)).count(), 8);
     rig.thaw(late);
     rig.run_until(100, |rig| count_on(rig, late, table) == Some(26));
-    let questions = rig.delivered.iter().filter(|(_, request)| matches!(request, Request::Copies(_))).count();
+    let questions = questions_so_far(&rig);
     assert!((1..=3).contains(&questions), "{questions}");
     rig.run(400);
     rig.hold(is_copy);
@@ -202,6 +206,22 @@ fn two_partners_may_be_late_as_well() {
     frozen.iter().for_each(|&node| rig.thaw(node));
     rig.run_until(100, |rig| frozen.iter().all(|&node| count_on(rig, node, table) == Some(13)));
     assert_eq!(rig.maps.len(), 1);
+}
+
+#[test]
+fn a_member_that_is_slow_itself_soon_asks_only_one_partner_at_a_time() {
+    let (mut rig, table, late) = start();
+    rig.host(late).lag_ms = 60;
+    rig.hold(move |message| is_post_to(message, late));
+    let mut questions = Vec::new();
+    for count in 2..6 {
+        let before = questions_so_far(&rig);
+        add_promptly(&mut rig, table);
+        rig.run_until(100, |rig| count_on(rig, late, table) == Some(count));
+        rig.run(100);
+        questions.push(questions_so_far(&rig) - before);
+    }
+    assert_eq!(questions, [3, 1, 1, 1]);
 }
 
 #[test]
