@@ -40,10 +40,12 @@ impl Levelling {
             *self = Levelling::default();
             return;
         }
-        let since = self.lacking.filter(|&(cut, _)| cut == applied).map_or(shared.now, |(_, since)| since);
+        // Its own pauses do not count, since it could fetch nothing in them.
+        let now = shared.clock.now;
+        let since = self.lacking.filter(|&(cut, _)| cut == applied).map_or(now, |(_, since)| since);
         self.lacking = lacks_posts.then_some((applied, since));
         // It stays so until it is level, or a few slow fetches would have the map drawn again and again.
-        if !self.is_behind && lacks_posts && shared.is_due(since + DELAY_LIMIT) {
+        if !self.is_behind && lacks_posts && now >= since + DELAY_LIMIT {
             tracing::warn!(%applied, %last, "this node's replicas fall behind, since it cannot get all of the tail");
             self.is_behind = true;
         }

@@ -313,3 +313,26 @@ fn a_long_tail_is_copied_in_parts() {
         assert_eq!(logged[slot::position(11)], 1);
     }
 }
+
+#[test]
+fn a_member_that_is_paused_while_it_waits_for_a_post_keeps_serving() {
+    let mut story = calm(9, RECORDS).lag();
+    let (laggard, cell) = (story.laggard, layout::Row::Usual.cell_offset(WriterId(1), BatchNumber(3)));
+    let inboxes = story.rig.hosts[&laggard].memory.registry().region(INBOXES).unwrap().clone();
+    let heading = inboxes.read_line(cell);
+    story.lose_post(3);
+    story.call_for_a_map();
+    while story.count_on(laggard) < 2 {
+        assert_eq!(story.rig.maps.len(), 1);
+        story.rig.run(1);
+    }
+    story.rig.run(5);
+    story.rig.freeze(laggard);
+    story.rig.run(300);
+    story.rig.thaw(laggard);
+    story.rig.run(120);
+    inboxes.write(cell, &heading);
+    story.rig.run_until(100, |rig| rig.maps.len() > 1);
+    let (map, shard) = (story.rig.map(), story.table.place(story.id).shard());
+    assert!(map.placement(shard).serving().iter().any(|it| number(map, it) == laggard));
+}
