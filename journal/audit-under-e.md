@@ -1,0 +1,55 @@
+# Auditing a cluster that goes round
+
+**The problem.** The simulator's audit required that every record of an update be whole on three machines at the acknowledgement. A cluster that [goes round](going-round.md) acknowledges sooner, on purpose.
+A holder that lags has the change only in its inbox, or not at all, and then three partners have its post. To relax the count to two would have passed every wrong design as well.
+
+## What was chosen
+
+The old audit stays as it was, for every epoch that waits for all. The older ranges of seeds, the saved scripts and the fault tests of eight machines or more are founded to wait for all, so bugs 17 and 191 keep their tests.
+A change that fails the old count in an epoch that goes round is *unsettled*, and is followed until it passes that count. [The simulator's page](../checks/simulator/README.md#the-audit-of-the-copies) lists the checks.
+
+| Option | Why not, or why |
+| --- | --- |
+| Count the confirmations that the writer has had. | That is the protocol's own claim. It cannot see a place that is used again, or a copy that is dropped. |
+| Look for the update's bit in any inbox. | The post of a void try has the same bit, and so has a later update that overwrites the cell. So the audit keeps its own list of the cuts, and takes the first batch with the bit in a cut that has happened. |
+| Count three machines with the change. | That is needed, and not enough. Two replicas and one partner make three, but the third holder then depends on that one partner. So every pair of crashes is tried, for all of a record's unsettled changes together. |
+| Audit only at the acknowledgement. | Most of the rules are about what is kept afterwards. So it is repeated every 50 ms and at each new map. |
+| Really crash each pair, in a copy of the world. | A node's memory is mapped regions, which cannot be copied cheaply. The faults aim at those pairs instead: `KeeperOfUnsettled` is whoever has the change that fewest have. |
+
+Whether an epoch goes round is worked out from its machines, and is not asked of the map.
+
+## That it bites
+
+Each rule was taken out for the first 40 seeds from 22,000,000,000, until four had failed.
+
+| Without | Failed | By |
+| --- | --: | --- |
+| C2: a cut is stored first | 5 of 5 | A cut is applied that one or two machines have. |
+| E8: three witnesses, and not two | 4 of 32 | The same. |
+| E1: three partners, and not two | 4 of 9 | A post is on too few, or two crashes would lose a record. |
+| E4: an evicted writer's copies stay | 4 of 11 | A change is on two machines. |
+| D5: a place is free only on settling | 2 of 40 | The same. A writer must get 32 batches ahead of a laggard. |
+| D8: floors go by settling | 5 of 11 | The same, and wrong answers. |
+| E6: the last cut is committed, and the tail copied | 5 of 9 | A cut or a change is on two machines. |
+| E7: the copies become log | 4 of 12 | A change is on two machines. |
+| C8: spares have whole records | 4 of 5 | The same. |
+| D2, D4: no answer from a replica that lags | 5 of 5, 4 of 21 | Wrong answers. |
+| E5: every holder logs | 5 of 5 | No map opens. |
+| E9, E14 | 0 of 40 | Scripts of their own find both: two witnesses are cut off, and only laggards are left. |
+| D1, E2, E3 | 0 of 40 | Only stories find these. |
+
+## Wrong guesses
+
+- The first version failed five seeds of 120 just after a change of map. A new holder keeps its copy of the tail apart until it hears of the map, and the audit did not look there.
+  It now counts such a copy, but goes on watching the change until the copy has become log. Otherwise it would miss the loss of E7.
+- It first counted a partner's copy for any holder. A partner has the posts of the late members only, so a copy counts for the one member whose post it is.
+- A dead holder seemed to need a special case after the epoch's end, since it never got the post. It needs none: E6 has put the change on a third machine by then.
+
+## What a salvage may cost
+
+A record could be lost only if three of its holders crashed after the update was sent. Two cases are added for epochs that go round, and both take three crashes or more.
+
+- A holder had crashed already, and the map still listed it.
+- A holder is alive, but lacks a post whose three partners have crashed. The audit finds that in the memory of the survivors.
+
+The bounds of 2 s and 5 s are unchanged. A member that lags counts as healthy, and excuses no wait.
