@@ -2,7 +2,10 @@
 
 mod sources;
 
-use farline_simulator::{Detail, LAGGING_SEEDS, SIZEABLE_SEEDS, Script, Summary, TAIL_SEEDS, run, sweep};
+use farline_simulator::{
+    CRASHING_SEEDS, Detail, FORGETFUL_SEEDS, LAGGING_SEEDS, LARGE_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS,
+    SIZEABLE_SEEDS, Script, Summary, TAIL_SEEDS, run, sweep,
+};
 
 const FIXED_SEEDS: usize = 200;
 const FIXED_LAGGING_SEEDS: usize = 120;
@@ -33,9 +36,23 @@ const MUST_HAPPEN: [&str; 20] = [
     "map: all the machines come to eight",
 ];
 
+/// The cluster must really go round its laggards in those, and in the seeds that aim at that.
+const GOING_ROUND: [&str; 7] = [
+    "lag: a cut has closed without a member",
+    "lag: cuts have closed without a member for 50 ms",
+    "logged: a batch is backed",
+    "logged: fetched posts from a partner",
+    "logged: applying a tail of several cuts",
+    "audit: a change is acknowledged before it is whole on three machines",
+    "audit: a change relies on its partners",
+];
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(2, usize::from)
+}
+
 fn require_all_pass(scripts: impl Iterator<Item = Script> + Send) -> Summary {
-    let cores = std::thread::available_parallelism().map_or(2, usize::from);
-    let summary = sweep(scripts, cores, 5, |script| run(&script, Detail::Quiet));
+    let summary = sweep(scripts, cores(), 5, |script| run(&script, Detail::Quiet));
     assert!(summary.violations.is_empty(), "{summary}\nReplay with: farline-simulate SEED --show operations");
     summary
 }
@@ -49,6 +66,7 @@ fn require_several_times(summary: &Summary, things: &[&str]) {
 fn fixed_seeds_of_8_to_16_machines_keep_every_promise_and_meet_every_fault() {
     let summary = require_all_pass(SIZEABLE_SEEDS.take(FIXED_SEEDS).map(Script::draw));
     require_several_times(&summary, &MUST_HAPPEN);
+    require_several_times(&summary, &GOING_ROUND);
 }
 
 /// Replay these with `--wait-for-all`.
@@ -57,11 +75,19 @@ fn the_same_seeds_keep_every_promise_in_clusters_that_wait_for_all() {
     let seeds = SIZEABLE_SEEDS.take(FIXED_SEEDS).chain(sources::new_seeds(SIZEABLE_SEEDS).take(NEW_SEEDS));
     let summary = require_all_pass(seeds.map(|seed| Script::draw(seed).waiting_for_all()));
     require_several_times(&summary, &MUST_HAPPEN);
+    assert!(GOING_ROUND.iter().all(|&what| !summary.counts.contains_key(what)), "{summary}");
 }
 
 #[test]
 fn members_that_lag_break_no_promise_though_others_crash_meanwhile() {
-    require_all_pass(LAGGING_SEEDS.take(FIXED_LAGGING_SEEDS).map(Script::draw));
+    let summary = require_all_pass(LAGGING_SEEDS.take(FIXED_LAGGING_SEEDS).map(Script::draw));
+    require_several_times(&summary, &GOING_ROUND);
+    let rare = [
+        "lag: cuts have closed without a member for 900 ms",
+        "operator: has no witness left",
+        "end: records were lost",
+    ];
+    require_several_times(&summary, &rare);
 }
 
 #[test]
@@ -80,4 +106,140 @@ fn crashes_while_a_tail_is_applied_and_copied_break_no_promise() {
 fn new_seeds_of_8_to_16_machines_keep_every_promise() {
     let ranges = [SIZEABLE_SEEDS, LAGGING_SEEDS].into_iter();
     require_all_pass(ranges.flat_map(|it| sources::new_seeds(it).take(NEW_SEEDS)).map(Script::draw));
+}
+
+#[test]
+fn the_faults_of_the_other_ranges_break_no_promise_in_clusters_that_go_round() {
+    let ranges = [LARGE_SEEDS, RACING_SEEDS, OVERLOADED_SEEDS, CRASHING_SEEDS, FORGETFUL_SEEDS];
+    let summary =
+        require_all_pass(ranges.into_iter().flat_map(|it| it.take(8)).map(Script::draw_going_round));
+    require_several_times(&summary, &GOING_ROUND);
+}
+
+fn among_nine(seed: u64, faults: &[String]) -> Script {
+    let mut script: Script =
+        include_str!("going-round.ron").replace("FAULTS", &faults.concat()).parse().unwrap();
+    script.seed = seed;
+    script
+}
+
+fn crash(victim: &str) -> String {
+    format!(r#"Strike(Crash(node: {victim}, extent: Node, lasts: "1s")),"#)
+}
+
+/// One of the nine. Which comes first depends on the seed.
+fn node(seed: u64, index: u64) -> String {
+    format!("Node({})", (seed + index * [1, 2, 4][seed as usize / 9 % 3]) % 9)
+}
+
+/// The first three stand still while updates are acknowledged.
+fn three_lag(seed: u64) -> String {
+    let stall = |index| format!(r#"Strike(Stall(node: {}, lasts: "600ms")),"#, node(seed, index));
+    (0..3).map(stall).collect::<String>() + r#"Load, Wait("150ms"), Load, Await(ChangeIsUnsettled, "200ms"),"#
+}
+
+/// Those three are left, and in every other run a fourth.
+fn laggards_are_left(seed: u64) -> Script {
+    let crashes = (3 + seed % 2..9).map(|index| crash(&node(seed, index)));
+    among_nine(seed, &[three_lag(seed), crashes.collect()])
+}
+
+#[test]
+fn a_salvage_is_refused_unless_more_members_are_left_than_may_lag() {
+    let summary = require_all_pass((0..54).map(laggards_are_left));
+    let both = ["operator: has only members left that may have lagged", "end: records were lost"];
+    require_several_times(&summary, &both);
+}
+
+#[test]
+fn a_member_whose_partners_have_all_crashed_serves_nothing_old() {
+    let crashes = |seed| {
+        [crash("BackerOfUnsettled").repeat(3), crash("KeeperOfUnsettled").repeat(seed as usize % 3)].concat()
+    };
+    let summary =
+        require_all_pass((0..54).map(|seed| among_nine(seed, &[three_lag(seed), crashes(seed / 3)])));
+    require_several_times(&summary, &["operator: has a member whose partners have all crashed"]);
+}
+
+#[test]
+fn updates_between_the_crashes_of_three_holders_cost_only_their_shards() {
+    let next = r#"Load, Wait("100ms"), Load, Await(ChangeIsUnsettled, "200ms"),"#.to_owned()
+        + &crash("KeeperOfUnsettled");
+    let summary =
+        require_all_pass((0..54).map(|seed| among_nine(seed, &[crash(&node(seed, 0)), next.repeat(2)])));
+    require_several_times(&summary, &["end: records were lost"]);
+}
+
+/// The workers beside them go on reading, while the others go on without them.
+fn two_witnesses_are_cut_off(seed: u64) -> Script {
+    let cut = r#"Strike(CutOff(nodes: [Sequencer, Witness], from: All, stops: Everything, lasts: "4s")),"#;
+    among_nine(seed, &[cut.into(), r#"Load, Wait("300ms"),"#.repeat(12)])
+}
+
+#[test]
+fn the_sequencer_and_one_witness_serve_nothing_old() {
+    require_all_pass((0..24).map(two_witnesses_are_cut_off));
+}
+
+/// The checks notice the loss of each rule, and by the signs that are named.
+#[cfg(feature = "sabotage")]
+mod without {
+    use super::*;
+    use farline_verbs::rules::Rule;
+
+    /// A test ends at the first that shows the sign.
+    const RUNS_MAX: u64 = 200;
+
+    const TOO_FEW_COPIES: &str = "had it only in";
+    const TWO_CRASHES_WOULD_LOSE_IT: &str = "would lose";
+    const A_POST_IS_ON_TOO_FEW: &str = "lacked a post that too few had";
+    const A_CUT_IS_ON_TOO_FEW: &str = "when only";
+    const WRONG_ANSWER: &str = "no serial order";
+
+    fn lagging(index: u64) -> Script {
+        Script::draw(LAGGING_SEEDS.start + index)
+    }
+
+    fn some_run_shows(rule: Rule, sign: &str, script_of: fn(u64) -> Script) {
+        let summary = sweep(0..RUNS_MAX, cores().min(4), 1, |index| {
+            let mut report = rule.without(|| run(&script_of(index), Detail::Quiet));
+            report.violation.take_if(|violation| !violation.contains(sign));
+            report.seed = index;
+            report
+        });
+        let (&index, violation) = summary.violations.first_key_value().expect("no run needs the rule");
+        println!("without {rule:?}, run {index}: {violation}");
+        assert_eq!(
+            run(&script_of(index), Detail::Quiet).violation,
+            None,
+            "it fails with {rule:?} in force too"
+        );
+    }
+
+    macro_rules! rules {
+        ($($name:ident: $rule:ident shows $sign:tt in $runs:expr,)*) => {$(
+            #[test]
+            fn $name() {
+                some_run_shows(Rule::$rule, $sign, $runs);
+            }
+        )*};
+    }
+
+    rules! {
+        c2_a_cut_is_stored_before_it_is_applied: C2 shows A_CUT_IS_ON_TOO_FEW in lagging,
+        c8_spares_have_whole_records: C8 shows TOO_FEW_COPIES in lagging,
+        d2_no_read_of_a_replica_that_lags: D2 shows WRONG_ANSWER in lagging,
+        d4_no_refusal_on_a_replica_that_lags: D4 shows WRONG_ANSWER in lagging,
+        d5_a_place_is_free_only_on_settling: D5 shows TOO_FEW_COPIES in lagging,
+        d8_floors_go_by_settling: D8 shows TOO_FEW_COPIES in lagging,
+        e1_a_late_post_is_on_three_partners: E1 shows A_POST_IS_ON_TOO_FEW in lagging,
+        e1_no_two_crashes_lose_a_backed_change: E1 shows TWO_CRASHES_WOULD_LOSE_IT in lagging,
+        e4_copies_outlast_an_eviction: E4 shows TOO_FEW_COPIES in lagging,
+        e6_the_last_cut_is_committed_first: E6 shows A_CUT_IS_ON_TOO_FEW in lagging,
+        e6_new_holders_copy_the_tail: E6 shows TOO_FEW_COPIES in lagging,
+        e7_the_copies_become_log: E7 shows TOO_FEW_COPIES in lagging,
+        e8_three_witnesses_store_a_cut: E8 shows A_CUT_IS_ON_TOO_FEW in lagging,
+        e9_three_witnesses_vouch_for_a_read: E9 shows WRONG_ANSWER in two_witnesses_are_cut_off,
+        e14_laggards_alone_are_not_salvaged: E14 shows "a salvage has gone on" in laggards_are_left,
+    }
 }

@@ -100,7 +100,12 @@ fn main() -> ExitCode {
         if count == 1 {
             report.missed.iter().for_each(|step| println!("missed {step}"));
         }
-        if strict { report.held_to_the_limit_everywhere() } else { report }
+        let report = if strict { report.held_to_the_limit_everywhere() } else { report };
+        // A long sweep may be ended before its summary.
+        if count > 1 && report.violation.is_some() {
+            eprintln!("{seed} has failed");
+        }
+        report
     });
     println!("{summary}");
     if summary.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
