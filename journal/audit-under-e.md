@@ -53,3 +53,14 @@ A record could be lost only if three of its holders crashed after the update was
 - A holder is alive, but lacks a post whose three partners have crashed. The audit finds that in the memory of the survivors.
 
 The bounds of 2 s and 5 s are unchanged. A member that lags counts as healthy, and excuses no wait.
+
+## What the sweeps found
+
+About 2,500 seeds ran with cuts that close early, nearly all with partners too, at several commits while those rules were being built. None gave a wrong answer or too few copies.
+
+- Seed 22,000,000,096 found a salvage that never ended. Without three witnesses it must end with the highest cut that is applied. That cut had settled, so no tail had it any more.
+- With early closing switched on before the tail was copied, 14 seeds of 120 failed, and two of those by the audit alone.
+
+A seed takes 1 to 2 s of one core.
+
+On real processes, `farline chaos` held for 90 s of `hiccups` and `kill-two-ahead` on nine nodes, with a longest wait of 2.2 s. The audit's `examined-round-ahead-eight` and `round-random-nine` held too, with 2.3 and 4.1 s.

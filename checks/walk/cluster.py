@@ -13,6 +13,7 @@ BACKGROUND = ThreadPoolExecutor(64)
 class Stalled(Exception):
     """The walk has run out of patience. That breaks no promise, if what was saved can still be had."""
 
+
 # A cluster of this size is founded to wait for all. A larger one goes round its slow machines.
 WAITING_SIZE = 8
 
