@@ -120,9 +120,11 @@ Each row is three runs in turn with the others, with every answer checked. Other
 | The same, but every cut settles before it closes | 39, 51, 62 | 26, 25, 17% | 361 to 386 | 29 to 45 | 0 |
 | The same, but with three witnesses | 36, 58, 68 | 85, 64, 62% | 325 to 344 | 300 | 0 |
 | The same, but with 32 places | 37, 55, 77 | 74, 53, 41% | 313 to 317 | 22 to 33 | 0 |
+| Steps 2 to 5 again, with the limit of 450 ms, by themselves | 68, 84, 65 | 76, 63, 76% | 289 to 298 | 19 to 25 | 0 |
 
 - Step 2 without step 3 ends the changes of map, and gains no moves, as trap 20 said. With step 3 it triples them.
 - Five witnesses take the reads' p99 from 300 ms to about 35. What they add to the rate is within the noise.
 - The further places seem to be worth a sixth of the calm rate, but the runs overlap.
 - The moves' p99 is still a whole stall, since one lock in twelve has its primary there. That is for step 6.
+- Two of the calm runs with five witnesses had one new map each, for a reason that was not looked into.
 - **Calm machines pay.** In six short runs each, in turn, going round made 44,500 moves a second and waiting for all 51,000. It sent 16% more bytes, and its appliers also write the log.
