@@ -12,7 +12,7 @@ pub fn between_cuts(shared: &mut Shared, role: &Role, applier: &Applier, is_serv
         let source = Source {
             map: &role.map,
             metadata: &applier.metadata,
-            serves: &|shard| role.duty(shard).serves,
+            served: &role.served,
             region: &|table| &applier.tables.get(table).expect("the tables follow the metadata").region,
         };
         shared.wake = shared.wake.min(feed.observe(shared.now, &source));

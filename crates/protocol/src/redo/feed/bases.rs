@@ -28,8 +28,8 @@ const RENEWAL_PACE: u64 = 4;
 pub struct Source<'a> {
     pub map: &'a Map,
     pub metadata: &'a Metadata,
-    /// Whether it has a serving replica of a shard.
-    pub serves: &'a dyn Fn(ShardId) -> bool,
+    /// The shards of which it has a serving replica.
+    pub served: &'a [ShardId],
     /// The memory of one of the metadata's tables.
     pub region: &'a dyn Fn(TableId) -> &'a Region,
 }
@@ -66,9 +66,9 @@ impl Feed {
         self.advance(CATALOG, through, metadata.cut);
     }
 
-    /// Copies about one piece's worth. Returns whether any base is still due.
+    /// Copies about one piece's worth. Returns whether to come again soon.
     fn write_bases(&mut self, source: &Source) -> bool {
-        if let Some(scan) = self.bases.scan.filter(|scan| !(source.serves)(scan.shard)) {
+        if let Some(scan) = self.bases.scan.filter(|scan| !source.served.contains(&scan.shard)) {
             self.end(scan.shard);
         }
         let (cut, mut room_bytes) = (source.metadata.cut, self.sizes.piece_bytes);
@@ -80,18 +80,19 @@ impl Feed {
             let Some(mut scan) = self.bases.scan.take().or_else(|| self.begin_next(source)) else {
                 return false;
             };
-            let is_ahead = scan.copied_bytes > RENEWAL_PACE * (self.log_bytes - scan.began_at_bytes);
+            // A renewal waits for more log, which may never come. So no first base waits behind one.
+            let is_ahead = scan.copied_bytes > RENEWAL_PACE * (self.log_bytes - scan.began_at_bytes)
+                && self.has_every_base(source);
             let is_busy = self.queue.waiting_bytes.max(self.bases.unsent_bytes) >= self.sizes.window_bytes;
             match source.metadata.tables.range(scan.table..).next() {
                 None => self.end_base(scan.shard, cut, scan.began_at_bytes),
-                Some((&table, entry)) if !is_busy && !(scan.is_renewal && is_ahead) => {
+                Some((&table, entry)) if !is_busy && !is_ahead => {
                     let bytes = self.copy(cut, (entry.shape, (source.region)(table)), &mut scan, room_bytes);
                     (room_bytes, self.bases.scan) = (room_bytes.saturating_sub(bytes), Some(scan));
                 }
                 Some(_) => {
                     self.bases.scan = Some(scan);
-                    // Only more log lets a renewal go on, and an idle node should sleep.
-                    return is_busy || self.queue.has_unsent();
+                    return is_busy;
                 }
             }
         }
@@ -100,35 +101,33 @@ impl Feed {
 
     /// Begins the base that is most due, if any is.
     fn begin_next(&mut self, source: &Source) -> Option<Scan> {
-        let served = Vec::from_iter(source.map.shard_ids().filter(|&shard| (source.serves)(shard)));
-        let table_bytes = source.metadata.shard_bytes().saturating_mul(served.len() as u64);
+        let table_bytes = source.metadata.shard_bytes().saturating_mul(source.served.len() as u64);
         let limit = table_bytes.saturating_mul(RENEWAL_FACTOR).max(self.sizes.renewal_bytes_min);
-        let based_at = |feed: &Feed, shard| feed.tips.get(&shard).and_then(|tip| tip.based_at_bytes);
-        let is_due = |feed: &Feed, shard| based_at(feed, shard).is_none_or(|at| feed.log_bytes - at > limit);
+        let is_due = |feed: &Feed, shard| feed.based_at(shard).is_none_or(|at| feed.log_bytes - at > limit);
         if is_due(self, CATALOG) {
             self.write_catalog(source);
         }
-        let oldest = served.into_iter().min_by_key(|&shard| based_at(self, shard));
-        let is_renewal = oldest.is_none_or(|shard| based_at(self, shard).is_some());
-        if is_renewal {
-            self.bases.whole_after.get_or_insert(self.queue.sent + u64::from(self.queue.has_unsent()));
+        if self.bases.whole_after.is_none() && self.has_every_base(source) {
+            self.bases.whole_after = Some(self.queue.sent + u64::from(self.queue.has_unsent()));
         }
+        let oldest = source.served.iter().copied().min_by_key(|&shard| self.based_at(shard));
         let shard = oldest.filter(|&shard| is_due(self, shard))?;
         self.begin_base(shard, source.metadata.cut);
-        Some(Scan {
-            shard,
-            table: TableId(0),
-            row: 0,
-            began_at_bytes: self.log_bytes,
-            copied_bytes: 0,
-            is_renewal,
-        })
+        Some(Scan { shard, table: TableId(0), row: 0, began_at_bytes: self.log_bytes, copied_bytes: 0 })
     }
 
-    /// Copies at least one slot, and returns how much it has passed.
+    fn based_at(&self, shard: ShardId) -> Option<u64> {
+        self.tips.get(&shard)?.based_at_bytes
+    }
+
+    fn has_every_base(&self, source: &Source) -> bool {
+        source.served.iter().all(|&shard| self.based_at(shard).is_some())
+    }
+
+    /// Copies what follows in one table, and returns how much it has passed.
     fn copy(&mut self, cut: CutNumber, table: (Shape, &Region), scan: &mut Scan, room_bytes: u64) -> u64 {
         let (shape, row) = (table.0, if table.0.table == scan.table { scan.row } else { 0 });
-        let run = shape.runs(scan.shard, row).next().expect("a table never shrinks under a chain");
+        let run = shape.runs(scan.shard, row).next().unwrap_or_default();
         let bytes = (run.end - run.start).min(room_bytes.next_multiple_of(shape.slot_bytes()));
         let mut piece = std::mem::take(&mut self.bases.piece);
         piece.clear();

@@ -13,7 +13,6 @@ pub struct Scan {
     /// How much log there had been when it began, and how much it has copied.
     pub began_at_bytes: u64,
     pub copied_bytes: u64,
-    pub is_renewal: bool,
 }
 
 #[derive(Debug, Default)]

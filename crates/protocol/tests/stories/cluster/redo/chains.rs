@@ -145,6 +145,27 @@ fn a_base_is_renewed_when_the_log_is_twice_the_tables_so_that_the_files_stay_sma
 }
 
 #[test]
+fn a_renewal_rests_with_the_updates_but_keeps_no_new_replica_from_its_base() {
+    let sizes = Sizes { piece_bytes: 2048, renewal_bytes_min: 0, ..Sizes::default() };
+    let mut story =
+        Story::on(Rig::with_many_shards_and(4, Settings { redo: Some(sizes), ..Settings::default() }));
+    let table = story.rig.create(128 * story.rig.map().shards.len() as u64);
+    // That is just over twice the tables.
+    let cut = (0..22).map(|_| story.add(table, 0..table.record_count)).last().unwrap();
+    story.run(1000);
+    let bytes = story.disk(1).log_bytes();
+    story.run(1000);
+    assert!(
+        story.disk(1).log_bytes() == bytes && bytes < 5 * 96 * table.shard_bytes() as usize / 2,
+        "{bytes}"
+    );
+    story.rig.crash(4);
+    story.run(2 * FAILOVER_MS);
+    let has_all = |story: &mut Story, shard| story.reaches(1, shard).iter().any(|reach| reach.last >= cut);
+    assert!(story.rig.map().clone().shard_ids().all(|shard| has_all(&mut story, shard)));
+}
+
+#[test]
 fn a_later_process_reports_the_chains_that_it_finds_and_writes_beside_them() {
     let mut story = Story::new(3, sizes());
     let cut = story.update(10);

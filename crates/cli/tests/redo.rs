@@ -1,0 +1,169 @@
+//! The redo log on real processes and real files: the disks bring back the cluster's tables, whatever befalls the nodes.
+
+mod common;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use common::bank::Bank;
+use common::bench::Run;
+use common::{FARLINE, Sandbox, calm_map, connect, fail, json, map, signal, stop, succeed, wait_until};
+use farline_admin::Admin;
+use farline_admin::local::{LocalCluster, Plan, Site};
+use rustix::process::Signal;
+use serde_json::Value;
+
+/// A cluster whose nodes each have a disk.
+struct Logged {
+    cluster: LocalCluster,
+    sandbox: Sandbox,
+    /// The last process on each disk.
+    pids: Vec<u32>,
+}
+
+impl Logged {
+    fn start(nodes: usize) -> Logged {
+        let cluster =
+            LocalCluster::without_nodes(Path::new(FARLINE), Plan { nodes, ..Plan::default() }).unwrap();
+        let mut logged = Logged { cluster, sandbox: Sandbox::new(), pids: vec![0; nodes] };
+        (0..nodes).for_each(|disk| logged.start_node(disk));
+        logged.cluster.wait_until_serving().unwrap();
+        logged
+    }
+
+    fn disk(&self, number: usize) -> PathBuf {
+        self.sandbox.path(&format!("disk-{number}"))
+    }
+
+    fn files(&self, disk: usize) -> Vec<PathBuf> {
+        let paths = fs::read_dir(self.disk(disk)).unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_some_and(|it| it == "redo")).collect()
+    }
+
+    fn start_node(&mut self, disk: usize) {
+        self.pids[disk] =
+            self.cluster.add_node_at(Site { redo: Some(self.disk(disk)), ..Site::default() }).unwrap();
+    }
+
+    fn farline(&self, arguments: &str) -> Command {
+        let mut command = self.sandbox.farline(arguments);
+        command.env("FARLINE_CLUSTER", self.cluster.name());
+        command
+    }
+
+    fn on_disks(&self, mut command: Command) -> Command {
+        command.arg("--disks").args((0..self.pids.len()).map(|disk| self.disk(disk)));
+        command
+    }
+
+    /// Waits until every shard is on three disks. Each comparison on the way must find no difference.
+    fn await_three_copies(&self) -> Value {
+        let mut found = Value::Null;
+        wait_until("every shard is on three disks", || {
+            calm_map(self.cluster.name());
+            found = json(&mut self.on_disks(self.farline("verify")));
+            found["short_shards"] == 0
+        });
+        found
+    }
+
+    /// What `status` knows of the disks' troubles.
+    fn troubles(&self) -> String {
+        format!("{:?}", connect(&self.cluster).status().unwrap().durability)
+    }
+}
+
+fn records(verification: &Value) -> u64 {
+    verification["disks"].as_array().unwrap().iter().map(|disk| disk["records"].as_u64().unwrap()).sum()
+}
+
+#[test]
+fn the_disks_have_the_clusters_tables_under_moves_while_nodes_are_paused_killed_and_started_again() {
+    let mut logged = Logged::start(5);
+    let mut command = logged.sandbox.command();
+    command.env("FARLINE_CLUSTER", logged.cluster.name());
+    let mut run =
+        Run::start(command, "moves --records 20000 --workers 2 --window 16 --warm-up 0.2 --seconds 600");
+    run.await_measuring();
+    let first = logged.await_three_copies();
+    assert!(records(&first) >= 3 * 20_000, "{first}");
+
+    let epoch = map(logged.cluster.name()).epoch;
+    stop(logged.pids[0]);
+    wait_until("it has stepped aside", || map(logged.cluster.name()).epoch > epoch);
+    signal(logged.pids[0], Signal::CONT);
+    logged.await_three_copies();
+
+    for killed in [[1, 2], [0, 3]] {
+        killed.into_iter().for_each(|disk| signal(logged.pids[disk], Signal::KILL));
+        wait_until("they are gone", || map(logged.cluster.name()).members.len() == 3);
+        logged.await_three_copies();
+        killed.into_iter().for_each(|disk| logged.start_node(disk));
+        wait_until("they have joined", || map(logged.cluster.name()).members.len() == 5);
+        assert_eq!(records(&logged.await_three_copies()), records(&first));
+    }
+
+    assert!(run.child.try_wait().unwrap().is_none(), "the moves have gone on throughout");
+    let last = logged.await_three_copies();
+    logged.pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
+    let alone = json(&mut logged.on_disks(logged.sandbox.farline("verify")));
+    assert!(alone["cut"].as_u64() >= last["cut"].as_u64() && alone["missing_shards"] == 0, "{alone}");
+}
+
+#[test]
+fn a_second_node_is_refused_a_disk_that_is_in_use_and_bad_paths_get_clear_errors() {
+    let logged = Logged::start(3);
+    fail(logged.farline("node --redo").arg(logged.disk(0)), "another node is using it");
+    fail(&mut logged.farline("node --redo disk"), "give the full path");
+    fs::write(logged.sandbox.path("file"), "").unwrap();
+    fail(logged.farline("node --redo").arg(logged.sandbox.path("file")), "for the redo log");
+    fail(&mut logged.farline("verify --disks absent"), "cannot open absent");
+    fail(&mut logged.farline("verify --disks disk-0 ./disk-0"), "named twice");
+    fail(&mut logged.sandbox.farline("verify --disks ."), "there is no redo log");
+}
+
+#[test]
+fn a_disk_whose_files_are_deleted_stops_no_update_and_is_written_anew() {
+    let logged = Logged::start(3);
+    let bank = Bank::open(&mut connect(&logged.cluster), "bank", 1000);
+    bank.under_load(&logged.cluster, 1, |await_transfers| {
+        logged.await_three_copies();
+        logged.files(0).iter().for_each(|path| fs::remove_file(path).unwrap());
+        wait_until("it has new files", || !logged.files(0).is_empty());
+        assert_eq!(records(&logged.await_three_copies()), 3000);
+
+        fs::remove_dir_all(logged.disk(1)).unwrap();
+        wait_until("status names it", || logged.troubles().contains("cannot be written"));
+        await_transfers();
+    });
+}
+
+#[test]
+fn up_gives_each_node_a_disk_and_damage_to_one_is_found() {
+    let sandbox = Sandbox::new();
+    succeed(sandbox.farline("up --cluster c --nodes 3 --redo").arg(sandbox.path("disks")));
+    let mut client = farline::Client::connect(sandbox.path("c").to_str().unwrap()).unwrap();
+    Bank::open_padded(&mut client, "bank", 100, 8);
+    // It takes two files on each disk.
+    let table =
+        client.create_table("large", &farline::Schema::new().plain("a", farline::Type::Bytes(4000)), 8000);
+    client.load(&table.unwrap(), 0, &Vec::from_iter((0..32_000_000).map(|_| fastrand::u8(..)))).unwrap();
+    let disks = "--disks disks/node-0 disks/node-1 disks/node-2";
+    wait_until("it is on the disks", || {
+        records(&json(&mut sandbox.farline(&format!("verify --cluster c {disks}")))) == 3 * 8100
+    });
+    succeed(&mut sandbox.farline("down --cluster c"));
+
+    let path = sandbox.path("disks/node-1/0000000001.redo");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[1 << 20] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    let output = sandbox.farline(&format!("verify {disks}")).output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(
+        !output.status.success() && text.contains("node-1: the file 0000000001.redo is damaged"),
+        "{text}"
+    );
+    assert_eq!(text.matches("all is the same in 8100 records").count(), 2, "{text}");
+}
