@@ -23,7 +23,7 @@ use crate::model::metadata::Metadata;
 use crate::model::rescued::Edition;
 use crate::model::rescued::SlotId;
 use crate::model::table::{Shape, TABLE_BYTES_MAX};
-use farline_verbs::LINE_BYTES;
+use farline_verbs::{LINE_BYTES, prefetch_all};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -31,6 +31,7 @@ use std::ops::Range;
 const PLACES: usize = 3;
 /// A pattern or its operands mostly take no more. To copy this much, and count less, spares a call and its branches.
 const SHORT_BYTES: usize = 32;
+const PREFETCH_BYTES_MAX: usize = 1 << 10;
 const AGE_MAX: u64 = (1 << 24) - 1;
 
 /// Some entries of one cut of one shard.
@@ -168,6 +169,8 @@ pub(crate) struct ChunkMaker {
     /// The entries, and then anything.
     room: Vec<u8>,
     length: usize,
+    /// That of the chunk before.
+    last_length: usize,
     tables: [Option<TableId>; PLACES],
     next_place: usize,
 }
@@ -203,9 +206,21 @@ impl ChunkMaker {
     pub fn put(&mut self, bytes: &[u8], length: usize) {
         match bytes.first_chunk::<SHORT_BYTES>() {
             Some(short) if length <= SHORT_BYTES => self.next(SHORT_BYTES).copy_from_slice(short),
-            _ => self.next(length).copy_from_slice(&bytes[..length]),
+            _ => self.copy_exactly(&bytes[..length]),
         }
         self.length += length;
+    }
+
+    /// If this were inlined, the compiler would make one call of both kinds of copy.
+    #[inline(never)]
+    fn copy_exactly(&mut self, bytes: &[u8]) {
+        self.next(bytes.len()).copy_from_slice(bytes);
+    }
+
+    /// Asks for the room that is likely to be filled next. There are too many chunks for the processor to foresee that.
+    pub fn prefetch(&self) {
+        let free = &self.room[self.length..];
+        prefetch_all(&free[..free.len().min(self.last_length + SHORT_BYTES).min(PREFETCH_BYTES_MAX)]);
     }
 
     /// The room for so many more bytes.
@@ -227,7 +242,8 @@ impl ChunkMaker {
     fn put_table(&mut self, cut: CutNumber, table: TableId, pins: &LastPins) {
         self.tables[self.next_place] = Some(table);
         self.next_place = (self.next_place + 1) % PLACES;
-        self.put(&table.0.to_le_bytes(), 4);
+        self.next(4).copy_from_slice(&table.0.to_le_bytes());
+        self.length += 4;
         for pin in [pins.pinned, pins.lasting] {
             // A pin that is too old to name passes for a later one, which saves more versions and never fewer.
             self.put_number(pin.map_or(0, |pin| cut.0.saturating_sub(pin.0).clamp(1, AGE_MAX)));
@@ -252,7 +268,8 @@ impl ChunkMaker {
 
     /// Begins another chunk.
     pub fn clear(&mut self) {
-        (self.length, self.tables, self.next_place) = (0, [None; PLACES], 0);
+        self.last_length = std::mem::take(&mut self.length);
+        (self.tables, self.next_place) = ([None; PLACES], 0);
     }
 }
 

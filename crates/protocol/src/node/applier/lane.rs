@@ -90,6 +90,10 @@ impl Lane {
     #[inline(never)]
     fn log(&mut self, work: &CutWork, records: Range<usize>) {
         self.logged.resize_with(work.role.map.shards.len(), ChunkMaker::default);
+        // In a smaller step, most chunks get nothing.
+        if records.len() >= work.role.served.len() {
+            work.role.served.iter().for_each(|shard| self.logged[shard.index()].prefetch());
+        }
         for record in &self.plan.records()[records] {
             let duty = work.role.duty(record.shard);
             if (duty.logs || duty.serves && self.has_redo_log) && record.has_edits() {

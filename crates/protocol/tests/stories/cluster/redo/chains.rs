@@ -4,6 +4,7 @@ use super::*;
 use crate::cluster::whole_records::crash_and_salvage;
 use farline_protocol::model::metadata::Pin;
 use farline_protocol::wire::message::Command;
+use std::cell::Cell;
 
 #[test]
 fn an_update_is_on_the_disks_of_its_three_replicas_a_tenth_of_a_second_later_and_on_no_other() {
@@ -51,6 +52,28 @@ fn a_member_that_trails_writes_what_it_replays_and_its_chain_stays_whole() {
     assert!(matches!(story.reaches(3, SHARD)[..], [reach] if reach.first == before.first && reach.has(last)));
     story.assert_true(3);
     assert_eq!(story.reaches(4, SHARD), [], "a spare has no records to begin a chain with");
+}
+
+#[test]
+fn a_chunk_that_a_follower_is_sent_twice_counts_once() {
+    let mut story =
+        Story::on(Rig::with_settings(4, Settings { redo: Some(Sizes::default()), ..Settings::default() }));
+    let table = story.rig.create(60_000);
+    story.rig.freeze(3);
+    story.rig.run_until(1000, |rig| !rig.is_active(3));
+    let cut = (0..2).map(|_| story.add(table, 0..60_000)).last().unwrap();
+    // The first member that is asked to go on within a cut never does.
+    let first = Cell::new(None);
+    story.rig.hold(move |message| {
+        let goes_on = matches!(message.request(), Some(Request::Log(log)) if log.cursors.iter().any(|it| it.chunks > 0));
+        first.update(|first| first.or(goes_on.then_some(message.to)));
+        goes_on && first.get() == Some(message.to)
+    });
+    story.rig.thaw(3);
+    story.rig.run_until_calm();
+    story.run(200);
+    assert!(story.rig.is_holding() && story.has(3, cut) && story.reaches(3, SHARD).len() == 1);
+    story.assert_true(3);
 }
 
 #[test]
@@ -104,7 +127,7 @@ fn the_tables_come_back_as_they_were_after_each_cut_also_where_they_change_durin
 
 #[test]
 fn a_salvage_begins_new_chains_which_have_its_losses_and_the_records_that_it_has_rescued() {
-    let mut story = Story::new(6, sizes());
+    let mut story = Story::new(6, Sizes { file_bytes: u64::MAX, ..sizes() });
     story.rig.hold(|message| message.copied_offset().is_some());
     story.rig.crash(3);
     story.rig.run_until(2000, |rig| !rig.is_active(3));
@@ -122,6 +145,7 @@ fn a_salvage_begins_new_chains_which_have_its_losses_and_the_records_that_it_has
         [3, 40].map(|id| (story.table.table, story.table.place(id).offset()))
     );
     assert!(story.has(spare, cut));
+    assert!((4..=6).all(|node| story.disk(node).log_files() == ["0000000002.redo"]), "each begins a new run");
     story.assert_true(spare);
 }
 
@@ -155,10 +179,9 @@ fn a_renewal_rests_with_the_updates_but_keeps_no_new_replica_from_its_base() {
     story.run(1000);
     let bytes = story.disk(1).log_bytes();
     story.run(1000);
-    assert!(
-        story.disk(1).log_bytes() == bytes && bytes < 5 * 96 * table.shard_bytes() as usize / 2,
-        "{bytes}"
-    );
+    let table_bytes = story.rig.activity(1).table_bytes as usize;
+    assert_eq!(story.disk(1).log_bytes(), bytes);
+    assert!((2 * table_bytes..5 * table_bytes / 2).contains(&bytes), "{bytes} of {table_bytes}");
     story.rig.crash(4);
     story.run(2 * FAILOVER_MS);
     let has_all = |story: &mut Story, shard| story.reaches(1, shard).iter().any(|reach| reach.last >= cut);

@@ -79,6 +79,26 @@ fn a_full_disk_ends_the_chain_and_the_tries_that_fail_leave_no_files() {
 }
 
 #[test]
+fn a_parcel_that_was_on_its_way_when_a_write_failed_is_not_written() {
+    let mut story = Story::new(3, sizes());
+    let mut parcels = Vec::new();
+    for _ in 0..2 {
+        story.add(story.table, 0..RECORDS);
+        story.rig.run(100);
+        parcels.push(Vec::from_iter(std::iter::from_fn(|| story.feed(3).next_parcel())));
+    }
+    let (now, files) = (story.rig.now(), story.disk(3).log_files());
+    let (writer, disk) = (story.writers.get_mut(&3).unwrap(), story.disks.get_mut(&3).unwrap());
+    for (parcels, is_full) in parcels.into_iter().zip([true, false]) {
+        disk.is_full = is_full;
+        let before = disk.log_bytes();
+        parcels.into_iter().for_each(|parcel| writer.take(parcel));
+        writer.step(now, disk);
+        assert!(is_full || disk.log_bytes() <= before && disk.log_files() == files);
+    }
+}
+
+#[test]
 fn nothing_counts_behind_a_sync_that_has_failed_though_the_next_would_succeed() {
     let mut story = Story::new(3, Sizes { file_bytes: u64::MAX, ..sizes() });
     story.disk(3).fails_a_sync = true;
@@ -86,7 +106,6 @@ fn nothing_counts_behind_a_sync_that_has_failed_though_the_next_would_succeed() 
     while story.disk(3).fails_a_sync {
         story.run(1);
     }
-    // The next parcel is on its way before the node has heard.
     story.update(5);
     story.run(300);
     assert!(story.trouble(3).unwrap().contains("the device has failed"));
@@ -94,8 +113,8 @@ fn nothing_counts_behind_a_sync_that_has_failed_though_the_next_would_succeed() 
     story.assert_whole_again(missed);
 }
 
-#[test]
-fn images_in_the_place_of_chunks_end_the_chain() {
+/// Node 3 has been silent for so long that the chunks of the cut which is returned have been condensed.
+fn condensed() -> (Story, CutNumber) {
     let mut story =
         Story::on(Rig::with_settings(3, Settings { log_bytes: 8000, redo: Some(sizes()), ..small_steps() }));
     story.rig.start_as(4, |member| member.memory_bytes = 0);
@@ -108,6 +127,21 @@ fn images_in_the_place_of_chunks_end_the_chain() {
         missed = if round == 10 { cut } else { missed };
         story.run(10);
     }
+    (story, missed)
+}
+
+#[test]
+fn a_replica_that_is_copied_again_ends_its_chain() {
+    let (mut story, missed) = condensed();
+    story.rig.thaw(3);
+    story.run(FAILOVER_MS);
+    assert!(story.rig.serving().contains(&3) && story.rig.activity(3).totals.bytes_copied > 0);
+    story.assert_whole_again(missed);
+}
+
+#[test]
+fn images_in_the_place_of_chunks_end_the_chain() {
+    let (mut story, missed) = condensed();
     [1, 2].into_iter().for_each(|node| story.rig.crash(node));
     story.rig.thaw(3);
     story.run(2 * FAILOVER_MS);
