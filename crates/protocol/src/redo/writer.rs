@@ -241,7 +241,7 @@ impl Writer {
         let reprieved = self.reprieve.review(&self.ledger, keep);
         let may_go = |&(&number, file): &(_, &File)| {
             (keep.is_some() || self.own_files.contains(&number))
-                && !(self.heading.is_some() && number + 1 == self.own_files.end)
+                && (self.heading.is_none() || number + 1 != self.own_files.end)
                 && !matches!(file.flaw, Some(Flaw::OtherFormat(_)))
                 && !reprieved.contains(&number)
                 && !needed.iter().any(|files| files.contains(&number))

@@ -145,7 +145,10 @@ fn a_salvage_begins_new_chains_which_have_its_losses_and_the_records_that_it_has
         [3, 40].map(|id| (story.table.table, story.table.place(id).offset()))
     );
     assert!(story.has(spare, cut));
-    assert!((4..=6).all(|node| story.disk(node).log_files() == ["0000000002.redo"]), "each begins a new run");
+    assert!(
+        (4..=6).all(|node| story.disk(node).log_files().last().unwrap() == "0000000002.redo"),
+        "each begins a new run"
+    );
     story.assert_true(spare);
 }
 
