@@ -114,6 +114,7 @@ const FINGERPRINTS: &[&str] = &[
     "38f5023eb041b960",
     "474c2d75dfcc66ee",
     "f15227491de83aaa",
+    "60644dbd4ca2e722",
 ];
 
 #[test]
@@ -166,6 +167,8 @@ fn shapes() -> String {
     trace::<schema::Type>(tracer, "Type");
     trace::<crate::map::Members>(tracer, "Members");
     trace::<crate::wire::passing::Call>(tracer, "Call");
+    trace::<crate::wire::tail::TailRequest>(tracer, "TailRequest");
+    trace::<crate::wire::tail::TailResponse>(tracer, "TailResponse");
     trace::<crate::wire::message::Distance>(tracer, "Distance");
     trace::<SocketAddr>(tracer, "SocketAddr");
     checks::ARE_SKIPPED.set(false);

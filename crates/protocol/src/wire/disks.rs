@@ -22,6 +22,7 @@ pub struct Tidings {
 
 /// Some shards whose synced chains on one disk reach the same cuts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "DiskSpan")]
 pub struct Span {
     /// The first of those cuts.
     pub first: CutNumber,

@@ -53,6 +53,7 @@ pub enum TailResponse {
 
 /// How far a member has come in the cuts of its epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "TailReach")]
 pub struct Reach {
     /// The last that it holds.
     pub stored: CutNumber,
@@ -86,6 +87,7 @@ pub struct Mark {
 
 /// What follows a [`Mark`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "TailPart")]
 pub struct Part {
     /// The cut before the first unsettled one. The source may have heard of a later settling than the coordinator.
     pub after: CutNumber,
