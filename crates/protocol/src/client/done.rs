@@ -84,6 +84,6 @@ impl DoneQueue {
             _ => Arc::clone(&column.buffer),
         };
         self.rows -= 1;
-        Some(Done::Read(row.token, Ok(Fetched::new(buffer, row))))
+        Some(Done::Read(row.token, Ok(Fetched::new(buffer, row.first, row.records))))
     }
 }

@@ -1,6 +1,5 @@
 //! The records that a read returns. All the reads of one round share one buffer, in which each has a run of records.
 
-use super::done::Row;
 use super::selection::Selection;
 use crate::model::ids::TableId;
 use crate::model::table::Place;
@@ -130,13 +129,11 @@ impl Buffer {
         }
     }
 
-    /// A buffer with just the records of these `rows`, which are changed to match.
-    pub fn extract(&self, rows: &mut [Row], snapshot: Snapshot) -> Buffer {
+    /// A buffer with just the records in these `runs` of indexes, one run behind the other.
+    pub fn extract(&self, runs: impl Iterator<Item = Range<usize>> + Clone, snapshot: Snapshot) -> Buffer {
         let mut copy = Buffer { snapshot, selection: self.selection.clone(), ..Buffer::default() };
-        copy.words.reserve_exact(rows.iter().map(|row| self.span(row.indexes()).len()).sum());
-        for row in rows {
-            let indexes = row.indexes();
-            row.first = copy.records as u32;
+        copy.words.reserve_exact(runs.clone().map(|run| self.span(run).len()).sum());
+        for indexes in runs {
             copy.words.extend_from_slice(&self.words[self.span(indexes.clone())]);
             indexes.for_each(|index| copy.add(self.entry(index).1, 1));
         }
@@ -201,7 +198,7 @@ impl Run<'_> {
 
 impl Fetched {
     #[inline]
-    pub(super) fn new(buffer: Arc<Buffer>, Row { first, records, .. }: Row) -> Fetched {
+    pub(super) fn new(buffer: Arc<Buffer>, first: u32, records: u32) -> Fetched {
         Fetched { buffer, first, records }
     }
 

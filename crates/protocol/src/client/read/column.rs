@@ -60,14 +60,14 @@ impl Terms {
 #[derive(Debug, Default)]
 pub struct Column {
     pub terms: Terms,
-    pub(in crate::client) rows: Vec<Row>,
+    pub rows: Vec<Row>,
     /// Those of each row in turn.
     pub places: Vec<Place>,
 }
 
 impl Column {
     /// Each row, with its places.
-    pub(in crate::client) fn reads(&self) -> impl Iterator<Item = (Row, &[Place])> {
+    pub fn reads(&self) -> impl Iterator<Item = (Row, &[Place])> {
         let mut rest = &self.places[..];
         self.rows.iter().map(move |&row| {
             let places;
@@ -77,7 +77,7 @@ impl Column {
     }
 
     /// Another column, with these reads on the same terms.
-    pub(in crate::client) fn with<'a>(&self, reads: impl IntoIterator<Item = (Row, &'a [Place])>) -> Column {
+    pub fn with<'a>(&self, reads: impl IntoIterator<Item = (Row, &'a [Place])>) -> Column {
         let mut column = Column { terms: self.terms.clone(), ..Column::default() };
         for (row, places) in reads {
             column.rows.push(row);
@@ -87,7 +87,7 @@ impl Column {
     }
 
     /// Takes the `chosen` reads out, as a column that may be empty.
-    pub(in crate::client) fn take(&mut self, mut chosen: impl FnMut(Row, &[Place]) -> bool) -> Column {
+    pub fn take(&mut self, mut chosen: impl FnMut(Row, &[Place]) -> bool) -> Column {
         let (mut taken, mut start, mut kept) = (self.with([]), 0, 0);
         let Column { rows, places, .. } = self;
         rows.retain(|&row| {

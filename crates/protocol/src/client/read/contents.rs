@@ -57,6 +57,14 @@ impl Bits {
     }
 }
 
+/// Gives the `rows` their indexes, one behind the other from `next` on.
+#[inline]
+fn number(rows: &mut [Row], mut next: u32) {
+    for row in rows {
+        (row.first, next) = (next, next + row.records);
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Contents {
     pub reads: Queue,
@@ -115,10 +123,7 @@ impl Contents {
         fanout: &mut Fanout,
         mut source: impl FnMut(Place) -> MemberIndex,
     ) {
-        let mut end = self.records() as u32;
-        for row in &mut column.rows {
-            (row.first, end) = (end, end + row.records);
-        }
+        number(&mut column.rows, self.records() as u32);
         // A longer read would overrun the cells, and pay for each lookup with few finds.
         let looks_for_repeats = column.places.len() <= 2 * Added::CELLS * column.rows.len();
         let mut rest = &column.places[..];
@@ -197,7 +202,8 @@ impl Contents {
             let buffer = spares.share(buffer, snapshot);
             shared.done.push_reads(settled, &buffer);
         } else {
-            let copy = Arc::new(self.buffer.extract(&mut settled, snapshot));
+            let copy = Arc::new(self.buffer.extract(settled.iter().map(Row::indexes), snapshot));
+            number(&mut settled, 0);
             shared.done.push_reads(settled, &copy);
         }
     }

@@ -21,13 +21,13 @@ pub struct Spares {
 
 impl Spares {
     /// An empty one. That which was used last is the likeliest to be in the cache.
-    pub(in crate::client) fn buffer(&mut self) -> Buffer {
+    pub fn buffer(&mut self) -> Buffer {
         let free = self.buffers.iter().rposition(|buffer| Arc::strong_count(buffer) == 1);
         free.and_then(|index| Arc::into_inner(self.buffers.remove(index)?)).unwrap_or_default().emptied()
     }
 
     /// Makes a result of a buffer. That keeps all of it alive, so it is a copy if little of the buffer has been used.
-    pub(in crate::client) fn share(&mut self, mut buffer: Buffer, snapshot: Snapshot) -> Arc<Buffer> {
+    pub fn share(&mut self, mut buffer: Buffer, snapshot: Snapshot) -> Arc<Buffer> {
         buffer.snapshot = snapshot;
         let buffer = Arc::new(buffer);
         if buffer.words.capacity() <= WORDS_MAX {
