@@ -74,7 +74,17 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [simulated-weather.md](simulated-weather.md): shared machines' lateness in the simulator, and how near it comes to the real waits.
 - [review-fixes.md](review-fixes.md): ten bugs that an outside review found, their tests, and what the fixes cost.
 - [earlier-result.md](earlier-result.md): starting a run from an earlier result.
-- [going-round.md](going-round.md): going round slow machines.
+- [going-round.md](going-round.md): cuts that close without the members that lag, and five witnesses.
+- [partners.md](partners.md): how a batch goes round a late member, and why only late posts are copied.
+- [restoring-before-opening.md](restoring-before-opening.md): how an epoch ends where members may lag, and its salvage.
+- [audit-under-e.md](audit-under-e.md): what the simulator requires of a cluster that goes round.
+- [going-round-on-64-machines.md](going-round-on-64-machines.md): what that makes on 64 machines and on one, and where the time now goes.
+- [packing-under-tls.md](packing-under-tls.md): fewer bytes between machines, and what their lengths show.
+- [held-writes.md](held-writes.md): a relay that holds its writes to a slow agent, which has yet to show a gain.
+- [large-calls.md](large-calls.md): measuring a worker that makes one call at a time.
+- [reads-in-columns.md](reads-in-columns.md): the client's reads as columns, and why a move gained little by it.
+- [redo-log.md](redo-log.md): chunks, chains and their format.
+- [durable.md](durable.md): receipts, `durable`, and the simulator's disks.
 - [missing-posts.md](missing-posts.md): telling a missing post from none.
 - [turns-for-transactions.md](turns-for-transactions.md): turns for transactions that keep losing.
 - [handles-rounds-and-inputs.md](handles-rounds-and-inputs.md): handles, rounds and inputs: a group is told, and does not guess.

@@ -57,3 +57,22 @@ The last run made 3.5 million for ten seconds, and then under 1 million through 
 | The sequencer is killed, and started again | 1.4 s | 2.7, 4.0, 4.0, 4.5, 5.6, 3.6, 5.3 | 4 |
 
 From the seal to the new map took 0.1 to 0.3 s, with the tail applied and copied. The frozen member cost more than a crash, because it was given its whole second of lag while the locks of its shards waited for it.
+So a member that is wholly silent is now set aside after 450 ms. That has not been run on many machines.
+
+## The same on one quiet machine
+
+These are release builds of `86a3dc2d` and 3f631199, three times in turn on 32 cores that ran nothing else. The first turn of each lost time to its host. None had a violation.
+
+| | 3f631199 | Now | Target |
+| --- | --- | --- | --- |
+| Five nodes, M moves/s | 2.52, 3.32, 3.24 | 2.88, 3.31, 3.47 | No slower; 6 with the new engine |
+| Their CPU-µs a move | 8.6, 7.3, 7.4 | 7.8, 7.2, 7.0 | Half |
+| By the relay under TLS, M moves/s | 1.22, 1.47, 1.58 | 1.33, 1.50, 1.61 | |
+| Their bytes a move | 1,020, 1,015, 1,015 | 571, 569, 570 | 620 |
+| Twelve calm nodes under TLS, with four workers, thousand moves/s | 737, 941, 893 | 829, 857, 897 | No slower |
+| The share of that which is kept with stalls of 300 ms | 35, 25, 36% | 38, 36, 35% | 70% |
+| Move p99 then, ms | 325, 321, 300 | 298, 300, 300 | 60 |
+| New maps then | 44, 37, 38 | 0, 0, 0 | 0 |
+
+**On a quiet machine the stalls cost nearly as much as before.** On four crowded cores 58 to 85% was kept, but there the calm rate is a tenth of this. We take the cause to be the locks: one in twelve has its primary on the member that
+stands still, so at 850,000 a second a window of 8,192 moves is full of those after about 120 ms. Fetch-and-add, which takes no lock, [kept 90%](partners.md). So this check waits for locks of two words.

@@ -48,7 +48,8 @@ run's checks passed. These are release builds, in turn, and the µs are of all f
 | Now, with the log | 203, 267, 219 | 4.22, 3.31, 3.49 | 0.62, 0.48, 0.43 | 311, 291, 165 |
 
 Without the log, five calm nodes make no chunks, and are no slower. The first two runs with the log renewed their bases,
-since the load had counted as log. The log cost 1.1 to 1.9 µs a move, against a target of 1.
+since the load had counted as log. The log cost 1.1 to 1.9 µs a move, against a target of 1. What the last changes gain (the marks that a frame brings,
+the long copy kept apart, and the prefetch) has not been measured.
 
 A profile of such a run put 0.63 µs in the writers, of which 0.07 was a second look at each frame to find its marks. A frame
 now brings those with it. Most of the rest is the kernel's cost for each sync, about 1 ms on this virtual disk, for ten syncs of the

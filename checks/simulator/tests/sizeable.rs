@@ -83,7 +83,7 @@ fn members_that_lag_break_no_promise_though_others_crash_meanwhile() {
     let summary = require_all_pass(LAGGING_SEEDS.take(FIXED_LAGGING_SEEDS).map(Script::draw));
     require_several_times(&summary, &GOING_ROUND);
     let rare = [
-        "lag: cuts have closed without a member for 900 ms",
+        "lag: cuts have closed without a member for 450 ms",
         "operator: has no witness left",
         "end: records were lost",
     ];

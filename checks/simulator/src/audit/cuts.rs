@@ -16,7 +16,7 @@ use std::time::Duration;
 const LAGS: [(Duration, &str); 3] = [
     (Duration::ZERO, "lag: a cut has closed without a member"),
     (Duration::from_millis(50), "lag: cuts have closed without a member for 50 ms"),
-    (Duration::from_millis(900), "lag: cuts have closed without a member for 900 ms"),
+    (Duration::from_millis(450), "lag: cuts have closed without a member for 450 ms"),
 ];
 
 pub type BatchId = (WriterId, Incarnation, BatchNumber);

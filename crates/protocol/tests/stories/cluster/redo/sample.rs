@@ -135,7 +135,7 @@ fn make_the_samples() {
         let mut steps = Vec::new();
         let mut push = |shape: Shape, id, span, action| {
             let operand =
-                (random.i64(..) >> random.u32(..64)) as u64 ^ random.u64(..) << 32 >> random.u32(..2) * 32;
+                (random.i64(..) >> random.u32(..64)) as u64 ^ random.u64(..) << 32 >> (random.u32(..2) * 32);
             steps.push(Step { place: shape.place(id), operand, span, action });
         };
         for (field, offset) in tables[0].spec.schema.fields() {
