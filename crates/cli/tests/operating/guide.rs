@@ -36,6 +36,7 @@ fn the_examples_of_the_guide_run() -> farline::Result<()> {
     let labels = graph.select(["label"])?;
     let records = client.read_fields(&labels, None, 100..200)?;
     assert_eq!(records.get(3, label), 103);
+    assert!(records.values(label).eq(100..200));
 
     let mut update = Update::new();
     update.require(7, label, Equal, old).require(7, weight, Equal, amount);

@@ -96,6 +96,11 @@ impl Row {
     /// In the order in which to look for a batch.
     pub const ALL: [Row; 2] = [Row::Usual, Row::Further];
 
+    /// Those that writers use where so many members may lag.
+    pub fn in_use(lagging_max: usize) -> &'static [Row] {
+        if lagging_max > 0 { &Row::ALL } else { &[Row::Usual] }
+    }
+
     /// How many places it has.
     pub fn places(self) -> usize {
         if self == Row::Usual { PLACES } else { FURTHER_PLACES }

@@ -13,7 +13,7 @@ use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Shared};
 use crate::wire::imaging::{Batches, ImageQuestion};
 use crate::wire::inbox::{Posted, Session};
-use crate::wire::layout::PLACES;
+use crate::wire::layout::{PLACES, Row};
 use crate::wire::message::Response;
 use farline_verbs::Outbox;
 use std::collections::{BTreeMap, VecDeque};
@@ -170,12 +170,18 @@ impl Foresight {
         images: &mut Images,
         room_bytes: u64,
     ) {
+        let rows = Row::in_use(role.lagging_max);
+        // Each writer's cell is on a page of its own, and thousands of them may be idle.
+        for (&writer_id, writer) in &self.writers {
+            rows.iter()
+                .for_each(|row| applier.inboxes.prefetch(row.cell_offset(writer_id, writer.next_batch())));
+        }
         for (&writer_id, writer) in &mut self.writers {
             let session = Session { writer_id, incarnation: writer.incarnation };
             while !writer.is_left
                 && writer.seen.len() < PLACES
                 && self.bytes < room_bytes
-                && let Some(posted) = Posted::find(&applier.inboxes, session, writer.next_batch())
+                && let Some(posted) = Posted::find_among(rows, &applier.inboxes, session, writer.next_batch())
             {
                 match look_at(role, applier, posted) {
                     (seen, false) if self.bytes + seen.bytes <= room_bytes => {

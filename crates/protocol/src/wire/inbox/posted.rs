@@ -52,7 +52,12 @@ pub struct Posted {
 impl Posted {
     /// The batch's post, if its heading is here. That does not show that the rest is.
     pub fn find(inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
-        Row::ALL.into_iter().find_map(|row| Posted::find_in(row, inboxes, writer, batch))
+        Posted::find_among(&Row::ALL, inboxes, writer, batch)
+    }
+
+    /// The same for one who knows which `rows` are in use. To look in vain costs a miss of the cache in each.
+    pub fn find_among(rows: &[Row], inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
+        rows.iter().find_map(|&row| Posted::find_in(row, inboxes, writer, batch))
     }
 
     fn find_in(row: Row, inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
