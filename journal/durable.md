@@ -69,6 +69,7 @@ The judge cuts the power only in thought, so one run gives some thirty trials, e
 | Durable cuts were deleted. | 8 of the first 20 seeds failed, and the three that were studied all had this | One failed read, in the daily rereading, made the writer forget a chain, and then delete it as useless. Such files now stay until `durable` has passed them. |
 | After a repair, the chains of the receipt's cut were deleted. | Reading, and then a story | They are of the earlier history, and a claim let everything of another history go. |
 | A node reported another cluster's chains as the new one's. | Reading, and then a story | It had the new map, and its log had yet to follow. |
+| After a repair, the word still had the last history's `durable`. | Seed 30000002211 | Nothing cleared it when its sequencer resigned. That cut was still on the disks, but in no chain of the new history. |
 
 Three failures in 600 seeds were the simulator's own. In two, a new process read from the cache what a failed sync had dropped, though the real files bypass that.
 In the third, the judge had missed a version, since its only replica applied it in the turn in which it gave the shard up.

@@ -163,6 +163,8 @@ impl Sequencer {
 
     /// Ends with the epoch.
     pub fn resign(self, shared: &mut Shared) {
+        // The next map may be of another history.
+        self.control.store(control::DURABLE, 0);
         self.sessions.end();
         let owed = self.open.into_iter().flat_map(|open| open.owed).map(|(rpc, _)| rpc);
         let unsettled = self.unsettled_responses.into_iter().map(|(_, rpc, _)| rpc);

@@ -216,6 +216,7 @@ fn the_first_cut_after_a_repair_records_where_the_last_history_has_ended() {
     assert!(after.number.history > before.number.history && after.origin == before.origin);
     assert_eq!(after.earlier, [(before.number.history, began)]);
     // The receipt's cut is still in the chains of the last history.
+    assert_eq!(story.durable(), CutNumber(0));
     let origin = Origin { cluster: before.origin, history: before.number.history };
     let reaches = redo::survey(&mut story.disk(1).after_power_cut()).unwrap().reaches(origin);
     assert!(reaches.iter().any(|it| it.shard == SHARD && it.has(after.claim.cut.unwrap())), "{reaches:?}");
