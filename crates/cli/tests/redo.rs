@@ -11,6 +11,8 @@ use common::bench::Run;
 use common::{FARLINE, Sandbox, calm_map, connect, fail, json, map, signal, stop, succeed, wait_until};
 use farline_admin::Admin;
 use farline_admin::local::{LocalCluster, Plan, Site};
+use farline_node::RedoDirectory;
+use farline_protocol::redo::{LABEL, Label};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -166,4 +168,60 @@ fn up_gives_each_node_a_disk_and_damage_to_one_is_found() {
         "{text}"
     );
     assert_eq!(text.matches("all is the same in 8100 records").count(), 2, "{text}");
+}
+#[test]
+fn status_says_how_far_durable_is_behind_and_names_a_disk_that_holds_it_back() {
+    let mut logged = Logged::start(5);
+    let durability = |logged: &Logged| json(&mut logged.farline("status"))["durability"].clone();
+    let await_durable = |logged: &Logged| {
+        let closed = durability(logged)["closed"].as_u64();
+        wait_until("that cut is durable", || {
+            closed.is_some() && durability(logged)["durable"].as_u64() >= closed
+        });
+    };
+    let id = |logged: &Logged, disk| {
+        Label::read(&mut RedoDirectory::open(&logged.disk(disk)).unwrap()).unwrap().disk
+    };
+    let bank = Bank::open(&mut connect(&logged.cluster), "bank", 1000);
+    bank.under_load(&logged.cluster, 1, |await_transfers| {
+        await_durable(&logged);
+        fs::remove_dir_all(logged.disk(1)).unwrap();
+        wait_until("it is held up", || durability(&logged)["holdup"].is_string());
+        let stuck = durability(&logged);
+        await_transfers();
+        assert_eq!(durability(&logged)["durable"], stuck["durable"]);
+        assert!(
+            stuck["behind_seconds"].as_f64() >= Some(5.0)
+                && stuck["troubled_disks"].as_array().unwrap().len() == 1
+        );
+        let text = succeed(&mut logged.farline("status"));
+        assert!(text.contains("fewer than three machines") && text.contains("cannot be written"), "{text}");
+    });
+
+    let before = [0, 2].map(|disk| id(&logged, disk));
+    for disk in [1, 0, 2] {
+        signal(logged.pids[disk], Signal::KILL);
+        wait_until("it is gone", || map(logged.cluster.name()).members.len() == 4);
+        if disk == 2 {
+            fs::write(logged.disk(disk).join(LABEL), "damaged").unwrap();
+        }
+        logged.start_node(disk);
+        wait_until("it has joined", || map(logged.cluster.name()).members.len() == 5);
+        logged.await_three_copies();
+        await_durable(&logged);
+    }
+    assert!(id(&logged, 0) == before[0] && id(&logged, 2) != before[1]);
+    wait_until("no disk is troubled", || durability(&logged)["troubled_disks"] == Value::Array(Vec::new()));
+}
+
+#[test]
+fn status_says_nothing_of_a_log_that_is_off() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster c --nodes 3"));
+    let (text, object) = (
+        succeed(&mut sandbox.farline("status --cluster c")),
+        json(&mut sandbox.farline("status --cluster c")),
+    );
+    succeed(&mut sandbox.farline("down --cluster c"));
+    assert!(!text.contains("redo") && !object.to_string().contains("durab"), "{text}\n{object}");
 }
