@@ -22,6 +22,9 @@ Meanwhile ordinary files drew warnings or refusals (bugs 371 to 373).
 - An index with gaps was at first refused only if the two columns after it looked alike, so a filtered frame of users and a few items passed. To refuse every *sample* of distinct sources would refuse most large weighted lists,
   whose first thousand sources differ. So the doubt now lasts through the whole file, and ends at the first source that comes twice, the first weight with a fraction, or the first row with none. A real list ends it after about
   the square root of its vertices. The price is that a weighted tree with no header needs `--columns`, and so does a share that has one edge of each source, as one test's had. An index with repeats (`explode`, or `concat` of filtered frames) has the very bytes of a sorted list, and is read as the manual says.
+- A tester (a model) broke the first form of that rule in four ways. A row of two words ended the doubt, which let `e604,user147,164` pass; now words are vertices only if both columns have one of them. A row with no weight ended it,
+  though that may be a missing target. NetworkX's attributes did not end it. And the judge of the first thousand rows had been deleted, though it alone catches long frames that were joined, so it is back.
+  One flaw is left: a source that repeats only in another worker's turn is not seen, so such a list is refused with two workers and read with one.
 - `vertices_1.csv` to `vertices_12.csv` cannot be told from `sales_1.csv` to `sales_12.csv` of a year that began in April. At first every word but `month`, `week` and `day` was
   taken for a count's. Two testers (models) then loaded `sales_N` in the wrong order, so the list of words that prove a count has grown instead.
 - Parquet's decimals are read by one type, for graphs, for ids and for fields of integers (bug 373).

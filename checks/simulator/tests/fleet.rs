@@ -70,6 +70,18 @@ const KNOWN_TO_GROW: [&str; 4] = [
 /// The kinds that 16 members do not have at all.
 const ONLY_WHEN_LARGE: [&str; 2] = ["node: Bundle", "node: OpenNext"];
 
+/// A read asks each witness for its last cut. The fewer the members, the more often that request has records in it too. So
+/// from the small cluster on, these two are judged as one.
+const ASKING_WITNESSES: [&str; 2] = ["relayed: READ last cut", "relayed: READ last cut + records"];
+
+fn with_witnesses_as_one(findings: &Findings) -> Findings {
+    let mut findings = findings.clone();
+    if let Some(alone) = findings.shares.remove(ASKING_WITNESSES[0]) {
+        findings.shares.entry(ASKING_WITNESSES[1].into()).or_default().busiest += alone.busiest;
+    }
+    findings
+}
+
 fn census(members: usize, setup: &CensusSetup) -> Vec<Findings> {
     let mut phases = Vec::new();
     setup.count(members, 0, Detail::Quiet, |findings| phases.push(findings)).unwrap();
@@ -89,10 +101,10 @@ fn no_further_kind_of_traffic_grows_faster_than_the_members() {
     for findings in [&small, &least_large, &large].into_iter().flatten() {
         assert!(findings.took.is_some() && findings.busiest.frames > 0, "{findings}");
     }
-    let growths_from =
-        |from: &[Findings]| Vec::from_iter(from.iter().zip(&large).flat_map(|(from, to)| from.growth_to(to)));
-    let growths = growths_from(&small).into_iter().filter(|it| !ONLY_WHEN_LARGE.contains(&&*it.kind));
-    let growths = growths.chain(growths_from(&least_large));
+    let from_small = |(from, to)| with_witnesses_as_one(from).growth_to(&with_witnesses_as_one(to));
+    let growths = small.iter().zip(&large).flat_map(from_small);
+    let growths = growths.filter(|it| !ONLY_WHEN_LARGE.contains(&&*it.kind));
+    let growths = growths.chain(least_large.iter().zip(&large).flat_map(|(from, to)| from.growth_to(to)));
     // That is half way from linear to quadratic.
     let new = growths.filter(|it| it.power >= 1.5 && !KNOWN_TO_GROW.contains(&&*it.kind));
     let new: Vec<_> = new.map(|it| it.to_string()).collect();

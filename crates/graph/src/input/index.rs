@@ -25,9 +25,10 @@ pub enum Verdict {
 }
 
 impl Verdict {
-    pub fn accept(&self, rows: u64) -> Result<()> {
+    /// So many of the `rows` have a third field.
+    pub fn accept(&self, rows: u64, wide: u64) -> Result<()> {
         match self {
-            Self::MayBeAnIndex(place) if rows >= ROWS_MIN as u64 => bail!(
+            Self::MayBeAnIndex(place) if rows >= ROWS_MIN as u64 && 2 * wide > rows => bail!(
                 "{place}: the first column has another value in each row, so it may be an index, as pandas writes it; \
                  {WAYS_OUT}"
             ),
@@ -36,12 +37,20 @@ impl Verdict {
     }
 }
 
+/// The names in the first two columns of one file.
+#[derive(Default)]
+struct Seen {
+    sources: HashSet<Vec<u8>>,
+    /// Only words, since an index and the vertices may well have the same numbers.
+    targets: HashSet<Vec<u8>>,
+}
+
 /// One reader's watch on the first column.
 #[derive(Default)]
 pub struct Watch {
     pub verdict: Verdict,
-    /// Those of the file that is being read, if it is in doubt.
-    sources: Option<HashSet<Vec<u8>>>,
+    /// If the file that is being read is in doubt.
+    seen: Option<Seen>,
 }
 
 impl Watch {
@@ -50,21 +59,31 @@ impl Watch {
             && outline.columns == Columns::USUAL
             && outline.titles.as_ref().is_none_or(Titles::are_placeholders)
             && self.verdict != Verdict::Edges;
-        self.sources = is_in_doubt.then(HashSet::default);
+        self.seen = is_in_doubt.then(Seen::default);
         if is_in_doubt && self.verdict == Verdict::NoDoubt {
             self.verdict = Verdict::MayBeAnIndex(outline.place.clone());
         }
     }
 
+    /// For a row that is surely an edge.
+    pub fn end(&mut self) {
+        *self = Self { verdict: Verdict::Edges, seen: None };
+    }
+
+    /// A missing weight shows nothing, since it may be a missing vertex.
     #[inline(always)]
     pub fn note(&mut self, [source, target]: [&[u8]; 2], weight: Option<f64>) {
-        let Some(sources) = &mut self.sources else { return };
-        let could_be_a_vertex = weight.is_some_and(|it| it.fract() == 0.0);
-        // Behind a word, two vertices would be both words or both numbers.
-        if !could_be_a_vertex || !(is_number(source) || is_number(target)) || sources.contains(source) {
-            *self = Self { verdict: Verdict::Edges, sources: None };
+        let Some(Seen { sources, targets }) = &mut self.seen else { return };
+        let is_word = !is_number(target);
+        if weight.is_some_and(|it| it.fract() != 0.0)
+            || sources.contains(source)
+            || targets.contains(source)
+            || (is_word && sources.contains(target))
+        {
+            self.end();
         } else if sources.len() < SOURCES_MAX {
             sources.insert(source.to_vec());
+            targets.extend(is_word.then(|| target.to_vec()));
         }
     }
 }

@@ -31,8 +31,8 @@ pub fn begin_bare_rows(rows: &[&Row]) -> Result<bool> {
         return Ok(false);
     }
     let is_from_r = rows.iter().all(|row| row.is_quoted(0) && is_number(row.get(1)) != row.is_quoted(1));
-    let [first, third] = [0, 2].map(|column| Values::of(rows, column));
-    let (Some(numbers), is_counted) = (first.integers(), first.count_rows()) else {
+    let columns = [0, 1, 2].map(|column| Values::of(rows, column));
+    let (Some(numbers), is_counted) = (columns[0].integers(), columns[0].count_rows()) else {
         return Ok(false);
     };
     if is_from_r && is_counted && numbers[0] <= 1 {
@@ -41,8 +41,8 @@ pub fn begin_bare_rows(rows: &[&Row]) -> Result<bool> {
     if rows.first().is_none_or(|row| row.filled_width() != 3) {
         return Ok(false);
     }
-    if is_from_r && (first.are_distinct() || is_counted) {
+    if is_from_r && (columns[0].are_distinct() || is_counted) {
         bail!("the first column has numbers in quotes, so it may be row names, as R writes them; {WAYS_OUT}");
     }
-    values::refuse_count(&first, &third).map(|()| false)
+    values::refuse_index(columns.each_ref()).map(|()| false)
 }

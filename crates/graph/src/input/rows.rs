@@ -62,7 +62,10 @@ impl Rows {
             });
         }
         counts.count(edge.weight, place);
-        self.index.note(edge.ends, edge.weight);
+        match edge.has_attributes {
+            true => self.index.end(),
+            false => self.index.note(edge.ends, edge.weight),
+        }
         self.list.push(edge.ends, edge.weight.unwrap_or(1.0))
     }
 

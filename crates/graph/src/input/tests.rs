@@ -314,6 +314,20 @@ fn a_first_column_with_no_title_holds_vertices_only_once_some_row_shows_that() {
         }
     }
     let gapped = rows(indexes[0]);
+    let lines = |count, line: fn(usize) -> String| String::from_iter((0..count).map(line));
+    for text in [
+        lines(200, |row| format!("e{},user{},{}\n", row * 7 % 211, row % 10, 10 + row / 20)),
+        lines(3000, |row| format!("{},{},{}\n", row % 1500 * 7 % 1511, row % 97, row * row % 97)),
+        format!("{gapped}7,100,\n"),
+    ] {
+        assert!(edges(&text, "").unwrap_err().contains("--columns"), "{}", &text[..40]);
+    }
+    let paths: [fn(usize) -> String; 3] = [
+        |row| format!("{} {} {{'weight': 2}}\n", 2 * row, 2 * row + 2),
+        |row| format!("v{row}x v{}x 2\n", row + 1),
+        |row| format!("{} {}\n", 2 * row, 2 * row + 2),
+    ];
+    paths.into_iter().for_each(|line| _ = edges(&lines(50, line), "").unwrap());
     for text in [
         format!("{gapped}1000,100,1\n"),
         format!("{gapped}7,100,0.5\n"),

@@ -11,6 +11,8 @@ pub const WAYS_OUT: &str =
 
 /// Fewer rows are taken for edges, since a triangle looks just like them.
 pub const ROWS_MIN: usize = 4;
+/// Among fewer rows, no vertex may come first twice by chance.
+const SHUFFLED_ROWS_MIN: usize = 16;
 
 /// Those of one column in a file's first rows.
 #[derive(Clone, Default, PartialEq)]
@@ -21,8 +23,12 @@ impl Values {
         Self(rows.iter().map(|row| row.get(column).to_vec()).collect())
     }
 
+    fn distinct(&self) -> HashSet<&Vec<u8>> {
+        self.0.iter().collect()
+    }
+
     pub fn are_distinct(&self) -> bool {
-        HashSet::<&Vec<u8>>::from_iter(&self.0).len() == self.0.len()
+        self.distinct().len() == self.0.len()
     }
 
     /// They may be written as floats.
@@ -40,12 +46,22 @@ impl Values {
     }
 }
 
-/// For the first of three columns whose titles say nothing. In files that were joined, a count names a row of each, so
-/// [`super::index`] would let it pass.
-pub fn refuse_count(first: &Values, third: &Values) -> Result<()> {
+/// For three columns whose titles say nothing. Frames that were joined repeat their index, so [`super::index`] would let those pass.
+pub fn refuse_index(columns: [&Values; 3]) -> Result<()> {
+    let [Some(first), second, Some(third)] = columns.map(Values::integers) else { return Ok(()) };
+    let spread =
+        |ids: &[u64]| (HashSet::<&u64>::from_iter(ids).len(), ids.iter().copied().max().unwrap_or(0));
+    let (rows, (distinct, top), (targets, top_target)) = (first.len(), spread(&first), spread(&third));
+    // After rows were sorted, sampled or left out, an index still names each once. But so do the first sources of a large
+    // graph, and few weights or small ones are hardly vertices.
+    let is_shuffled = distinct == rows
+        && (rows >= SHUFFLED_ROWS_MIN || top < rows as u64)
+        && second
+            .map(|it| spread(&it))
+            .is_some_and(|(sources, top)| 2 * targets > sources && top_target > top / 2);
     ensure!(
-        first.0.len() < ROWS_MIN || !first.count_rows() || third.integers().is_none(),
-        "the first column counts the rows, so it may be an index, as pandas writes it; {WAYS_OUT}"
+        rows < ROWS_MIN || !(columns[0].count_rows() || is_shuffled),
+        "the first column has another number in each row, so it may be an index, as pandas writes it; {WAYS_OUT}"
     );
     Ok(())
 }
