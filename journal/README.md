@@ -79,6 +79,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [restoring-before-opening.md](restoring-before-opening.md): how an epoch ends where members may lag, and its salvage.
 - [audit-under-e.md](audit-under-e.md): what the simulator requires of a cluster that goes round.
 - [going-round-on-64-machines.md](going-round-on-64-machines.md): what that makes on 64 machines and on one, and where the time now goes.
+- [a-second-look-costs-a-failover.md](a-second-look-costs-a-failover.md): how the further places slowed a failover among 2,000 clients.
 - [packing-under-tls.md](packing-under-tls.md): fewer bytes between machines, and what their lengths show.
 - [held-writes.md](held-writes.md): a relay that holds its writes to a slow agent, which has yet to show a gain.
 - [large-calls.md](large-calls.md): measuring a worker that makes one call at a time.
