@@ -44,6 +44,9 @@ Each rule was taken out for the first 40 seeds from 22,000,000,000, until four h
   It now counts such a copy, but goes on watching the change until the copy has become log. Otherwise it would miss the loss of E7.
 - It first counted a partner's copy for any holder. A partner has the posts of the late members only, so a copy counts for the one member whose post it is.
 - A dead holder seemed to need a special case after the epoch's end, since it never got the post. It needs none: E6 has put the change on a third machine by then.
+- It first let a holder that had crashed before the update count as one of the two crashes for good. A review then took the new spares' images out of E6, and all 114 runs of two tests passed: the dead holder could always have replayed the log.
+  It now counts only until a map has opened without it. Without those images, the first seven runs of `updates_between_the_crashes_of_three_holders_cost_only_their_shards` all fail.
+- Once a silent member was set aside after 450 ms, the drawn seeds hardly ever lagged for 900 ms. A script now keeps a member behind that answers every probe, and 61 cuts in its 54 runs close that late.
 
 ## What a salvage may cost
 

@@ -170,6 +170,24 @@ fn updates_between_the_crashes_of_three_holders_cost_only_their_shards() {
     require_several_times(&summary, &["end: records were lost"]);
 }
 
+/// A member answers every probe, but its posts are late, and so are its questions to the partners. In two runs of three,
+/// one or two that are ahead of it crash just before it would be set aside.
+fn a_member_stays_behind(seed: u64) -> Script {
+    let laggard = node(seed, 0);
+    let late =
+        format!(r#"Strike(SpoilPosts(node: {laggard}, mishap: Late("20s"), one_in: 1, lasts: "1s")),"#);
+    let slow = |to| format!(r#"Strike(LagLink(from: {laggard}, to: {to}, part: Agent, lasts: "1200ms")),"#);
+    let questions = (0..9).filter(|&to| to != seed % 9).map(slow).collect();
+    let load = r#"Load, Wait("40ms"),"#.repeat(24);
+    among_nine(seed, &[late, questions, load, crash("KeeperOfUnsettled").repeat(seed as usize / 9 % 3)])
+}
+
+#[test]
+fn a_member_that_answers_but_stays_behind_for_a_second_breaks_no_promise() {
+    let summary = require_all_pass((0..54).map(a_member_stays_behind));
+    require_several_times(&summary, &["lag: cuts have closed without a member for 900 ms"]);
+}
+
 /// The workers beside them go on reading, while the others go on without them.
 fn two_witnesses_are_cut_off(seed: u64) -> Script {
     let cut = r#"Strike(CutOff(nodes: [Sequencer, Witness], from: All, stops: Everything, lasts: "4s")),"#;

@@ -13,10 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// What is counted when a cut is applied while some member is so far behind.
-const LAGS: [(Duration, &str); 3] = [
+const LAGS: [(Duration, &str); 4] = [
     (Duration::ZERO, "lag: a cut has closed without a member"),
     (Duration::from_millis(50), "lag: cuts have closed without a member for 50 ms"),
     (Duration::from_millis(450), "lag: cuts have closed without a member for 450 ms"),
+    (Duration::from_millis(900), "lag: cuts have closed without a member for 900 ms"),
 ];
 
 pub type BatchId = (WriterId, Incarnation, BatchNumber);

@@ -12,7 +12,7 @@ use crate::host::Host;
 use crate::network::paths::machine_of;
 use crate::stage::{Machine, ProcessId};
 use crate::world::World;
-use farline_protocol::map::{COPIES, Member};
+use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::table::Place;
 use farline_protocol::node::Node;
 use std::collections::BTreeSet;
@@ -130,7 +130,8 @@ impl World {
                 ));
             }
         }
-        let holders = self.machines(|host| self.has_record(host, oldest));
+        let holders =
+            self.machines(|host| self.has_record(host, oldest) && !self.is_made_up_for(host, oldest));
         let machines = Vec::from_iter(self.machines(|_| true));
         let pairs = machines
             .iter()
@@ -197,6 +198,14 @@ impl World {
         let has_replica =
             (serves || node.has_complete_copy(place)) && self.table_region(*id, place.table()).is_some();
         has_held && (has_replica || image(node, place).is_some())
+    }
+
+    /// Whether a node had crashed before the update was sent, and a map has opened without it since. The new holders must
+    /// then have what it would have had (E6), so its crash is no longer one of the two.
+    fn is_made_up_for(&self, host: &Host, Addition { sent, served, .. }: Addition) -> bool {
+        let leaves_it_out = |map: &Map| map.index_of(host.member.id).is_none_or(|it| !map.is_active(it));
+        self.dead_hosts.iter().any(|(died, it)| it.id == host.id && *died < sent)
+            && self.maps[served..].iter().any(|(_, map)| leaves_it_out(map))
     }
 
     fn is_posted(&self, host: &Host, batch: BatchId, addition: Addition) -> bool {
