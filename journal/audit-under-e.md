@@ -67,3 +67,11 @@ About 2,500 seeds ran with cuts that close early, nearly all with partners too, 
 A seed takes 1 to 2 s of one core.
 
 On real processes, `farline chaos` held for 90 s of `hiccups` and `kill-two-ahead` on nine nodes, with a longest wait of 2.2 s. The audit's `examined-round-ahead-eight` and `round-random-nine` held too, with 2.3 and 4.1 s.
+
+## A second look
+
+A reviewer (a model) found one hole. A holder that had died before an update counted as a survivor for good, so 114 runs passed with E6's images taken out. It now counts only until a map opens without it. The audit still counts a crash
+from *before* the acknowledgement as one of the two, if that holder is still in the map, which is less than "two further crashes". That is the design's own concession for three crashes within about two seconds.
+
+With all five steps on, 300 new seeds from each of 20,000,002,000, 22,000,002,000 and 22,500,000,000 gave no wrong answer at `86a3dc2d`. Seed 22,500,000,256 fails, with `--wait-for-all` too, and is open: a node that stands still
+for 1.05 s is replaced as `behind`, and is dropped from the map just as it wakes, which the simulator does not allow for a healthy node.

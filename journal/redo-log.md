@@ -80,3 +80,18 @@ same numbers to other cuts.
 On real processes, nine nodes ran `moves` for 110 s at 104,000 a second. Eight times, two were killed and started again on
 their disks. Each time, `verify --disks` then found all 256 shards on three disks, with every record and stamp as in memory.
 No disk took more than 98 MB, though bases were renewed only after 64 MiB, and `durable` was 0.2 to 0.4 s behind.
+
+## What a tester found
+
+A tester (a model) wrote its own reader of format 1, and recorded a ledger on five and nine real nodes through kills, pauses, changes of tables and restores, each ending in `kill -9` of all. No record was lost or wrong, and
+a full, frozen, removed or damaged disk stopped no update. It cut no power, so `fsync` is untested. These finds are open:
+
+| Find | How to see it | Cause |
+| --- | --- | --- |
+| `drain` returns too early. | Drain one of five, and kill all at once: no pair of the four disks has a whole cut (4 of 4; fine 2 s later). With another disk full it lasts, while `status` says that every change is durable. | Drains do not wait for a receipt, and `Receipts::lead` lifts `durable` to `closed` though its claim is no longer covered. |
+| `durable` rises with 77 shards on two disks. | Truncate the file that a node is adding to (2 of 2). | A sync checks the file's links, but not its length. |
+| `durable` never comes back. | Load 10 MB of tables again and again on disks of 170 MB, and then rest for 80 s (3 of 3). | Not proved. The stuck cut's chain is probably kept, so no room comes free for new bases. |
+| `verify --disks` reports damage that is not there. | Run it under a load that renews bases (5 of 9). | Files are deleted between its survey and its replay. |
+| Disks need more than the page said. | 10 MB of tables took 230 MB under repeated loads, and 830 MB while `durable` was stuck. | P8 keeps a minute of log. The page now says so. |
+
+The builder also left these: a salvage begins no history yet (P14), `farline start` cannot unset `--redo`, and no test fails if a node that gives up its tables keeps its chains.
