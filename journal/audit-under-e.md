@@ -75,3 +75,20 @@ from *before* the acknowledgement as one of the two, if that holder is still in 
 
 With all five steps on, 300 new seeds from each of 20,000,002,000, 22,000,002,000 and 22,500,000,000 gave no wrong answer at `86a3dc2d`. Seed 22,500,000,256 fails, with `--wait-for-all` too, and is open: a node that stands still
 for 1.05 s is replaced as `behind`, and is dropped from the map just as it wakes, which the simulator does not allow for a healthy node.
+
+## From outside, on real processes
+
+A tester (a model) that wrote none of E recorded clients on 8 to 12 nodes, with and without TLS and by both routes, on development builds up to `b22a400e`. Its checker caught five planted errors.
+
+| Runs | What they did | Result |
+| --- | --- | --- |
+| 24 | 541,676 updates through 325 faults of nodes, with writers killed and paused, stops and a restore | No loss or wrong answer. **Six missed the 5 s.** |
+| 36 | Three or more crashes | 33 were salvaged with every record exact or `Lost`, one needed no salvage, and two got the documented refusal. |
+| 8 | Two partners lag and two crash | No loss. |
+| 6 | Witnesses are cut off beside their clients | None of 134,146 reads and refusals was stale. |
+
+The misses came with its four cores 95 to 100% busy, on a machine that was overloaded too, and were not repeated on a quiet one. Four waited 5 to 12 s. Two waited up to 33 s while etcd was silent in both at once, probably for a stalled disk.
+The last eight runs, on `b22a400e`, waited 1.5 s at most. Five more runs were ended with no verdict.
+
+It left these leads. Freezes of 50 to 700 ms on several members changed the map about once a second, and updates then waited up to 7.8 s, perhaps because silence is now limited to 450 ms. From reading alone, a post from a broken link
+might land late on a place that has been used again, and cost one copy. It did not try an upgrade from 3f631199, an etcd that goes back, or the groups' fence.
