@@ -262,7 +262,7 @@ fn layouts() -> Vec<String> {
     for (step, guard) in steps.iter().zip(0..) {
         let record = changes.guarded_record(step.place, Guard(guard / 60));
         changes.take(record, step, &mut [0; 16]);
-        changes.free_lock(record / 2);
+        changes.free_lock(record / 2, crate::model::slot::Words::PRIMARY);
     }
     let mut petition = Petition { unreported: 2, ..Petition::default() };
     petition.asked.push(Counter::at(steps[0].place, steps[0].span));

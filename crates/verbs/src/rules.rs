@@ -80,6 +80,14 @@ pub enum Rule {
     E6,
     /// Those copies are ordinary log, and a holder counts as having only what it has applied.
     E7,
+    /// Where three replicas have a lock word, a hold has the lock only when it has won two.
+    E10,
+    /// An update is decided on the newer of the copies behind those two, by its oldest line.
+    E11,
+    /// A replica frees its lock word only if the batch names it.
+    E12,
+    /// The combiner asks for a word again only when that replica has applied the batch which freed it.
+    E13,
     /// A salvage ends such an epoch only with a cut that is known to be the last, and keeps only the shards that reach it.
     E14,
     /// An update commits only on the copies that came behind its winning CASes.
@@ -147,8 +155,8 @@ mod sabotage {
         let Ok(names) = std::env::var("FARLINE_WITHOUT") else { return 0 };
         let rules = [
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11,
-            C12, D2, E9, D1, D4, D5, D8, E8, E1, E2, E3, E4, E5, E6, E7, E14, L1, L2, L3, L4, L5, B1, B2, B3,
-            B4, B5, B6, B7, P5, P6, P7, P8, G1, G2, G3, G4,
+            C12, D2, E9, D1, D4, D5, D8, E8, E1, E2, E3, E4, E5, E6, E7, E10, E11, E12, E13, E14, L1, L2, L3,
+            L4, L5, B1, B2, B3, B4, B5, B6, B7, P5, P6, P7, P8, G1, G2, G3, G4,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

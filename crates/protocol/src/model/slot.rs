@@ -198,3 +198,76 @@ impl Lock {
         self.is_wanted() || self.holder().is_combiner()
     }
 }
+
+/// Some of a record's lock words. Each is known by the rank of its replica among the shard's
+/// [lockers](crate::map::Map::lockers).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Words(u8);
+
+impl Words {
+    /// None of them.
+    pub const NONE: Words = Words(0);
+    /// The primary's alone.
+    pub const PRIMARY: Words = Words::at(0);
+
+    /// Those of the first so many ranks.
+    #[inline]
+    pub const fn first(count: usize) -> Words {
+        Words((1 << count) - 1)
+    }
+
+    /// Their ranks, in rising order.
+    #[inline]
+    pub fn ranks(self) -> impl Iterator<Item = usize> {
+        let rests = std::iter::successors(Some(self.0), |&rest| Some(rest & rest.wrapping_sub(1)));
+        rests.take_while(|&rest| rest != 0).map(|rest| rest.trailing_zeros() as usize)
+    }
+
+    /// The one of this rank.
+    #[inline]
+    pub const fn at(rank: usize) -> Words {
+        Words(1 << rank)
+    }
+
+    /// Whether the one of this rank is among them.
+    #[inline]
+    pub fn has(self, rank: usize) -> bool {
+        self.0 >> rank & 1 == 1
+    }
+
+    /// How many they are.
+    #[inline]
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Those that are not among the `others`.
+    #[inline]
+    #[must_use]
+    pub fn without(self, others: Words) -> Words {
+        Words(self.0 & !others.0)
+    }
+
+    /// E10: whether whoever has won these has the lock, where so many `lockers` have a word. They are then most of all,
+    /// so nobody else has it.
+    #[inline]
+    pub fn make_a_lock(self, lockers: usize) -> bool {
+        if Rule::E10.holds() { 2 * self.count() > lockers } else { self != Words::NONE }
+    }
+}
+
+impl std::ops::BitOr for Words {
+    type Output = Words;
+
+    #[inline]
+    fn bitor(self, others: Words) -> Words {
+        Words(self.0 | others.0)
+    }
+}
+
+impl std::ops::BitOrAssign for Words {
+    #[inline]
+    fn bitor_assign(&mut self, others: Words) {
+        self.0 |= others.0;
+    }
+}

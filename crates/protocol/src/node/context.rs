@@ -233,8 +233,6 @@ impl Shared {
 pub struct Duty {
     /// It applies it.
     pub serves: bool,
-    /// It is the primary.
-    pub leads: bool,
     /// Readers may come to it, so it keeps the recent versions.
     pub is_read: bool,
     /// It keeps it for the shard's followers, for want of a third replica, or for members that lag (E5).
@@ -277,7 +275,6 @@ impl Role {
         let (is_any_replica_read, lagging_max) = (map.laggards_max() > 0, map.lagging_max());
         let duty = |placement: &Placement| Duty {
             serves: placement.serving().contains(&me),
-            leads: placement.holders[0] == me,
             is_read: placement.holders[0] == me || (is_any_replica_read && placement.serving().contains(&me)),
             logs: placement.holders.contains(&me)
                 && (placement.is_logged() || (lagging_max > 0 && Rule::E5.holds())),

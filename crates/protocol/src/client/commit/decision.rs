@@ -96,7 +96,7 @@ impl Decider {
                 "an update committed under a lock that its writer does not hold"
             );
             holds[index].spent_by = batch;
-            changes.free_lock(self.numbers[locked.record as usize]);
+            changes.free_lock(self.numbers[locked.record as usize], crate::model::slot::Words::PRIMARY);
         }
         for (step, &operand) in pending.form.steps().iter().zip(&pending.operands) {
             let (change, operand) = match step.action {

@@ -125,7 +125,7 @@ fn apply(work: &CutWork, plan: &Plan, record: &Planned, history: &mut History, s
     let (store @ Store { shape, region, pinned, .. }, duty) =
         (&work.stores[usize::from(record.store)], work.role.duty(record.shard));
     let next_lock = |word: u64| match Lock(word) {
-        lock if !duty.leads || record.lock_holder != Some(lock.holder()) => lock.0,
+        lock if record.lock_holder != Some(lock.holder()) => lock.0,
         lock if lock.is_wanted() => Lock::combiner(Incarnation::combiner(work.role.map.epoch)).0,
         _ => Lock::FREE.0,
     };

@@ -4,7 +4,7 @@
 //! the applier then hands it over instead of freeing it. So it waits for each lock at most one commit.
 
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
-use crate::model::slot::{LOCK_OFFSET, Lock};
+use crate::model::slot::{LOCK_OFFSET, Lock, Words};
 use crate::model::table::Place;
 use crate::node::context::{Role, Shared, purpose};
 use crate::wire::fanout::Fanout;
@@ -274,7 +274,7 @@ impl Holdings {
     fn free(&mut self, index: HoldingIndex, batch: BatchNumber, changes: &mut Changes) {
         assert!(self.is_held(index), "the combiner frees only a lock that it holds");
         let (record, _) = self.change(index, batch, changes);
-        changes.free_lock(record);
+        changes.free_lock(record, Words::PRIMARY);
         self.all[index.0 as usize].state = State::Leaving;
         self.leaving.push_back((batch, index));
     }

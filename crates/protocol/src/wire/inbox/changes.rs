@@ -2,6 +2,7 @@
 
 use crate::index::Index;
 use crate::model::bounded::Guard;
+use crate::model::slot::Words;
 use crate::model::table::Place;
 use crate::model::update::{Action, Change, Span, Step};
 
@@ -27,7 +28,8 @@ pub(super) struct Touched {
     edit_count: u32,
     /// No edit so far reaches this word or a later one.
     untouched_from: u16,
-    pub free_lock: bool,
+    /// The lock words that the batch frees.
+    pub freed: Words,
     /// The edits of a guarded update stay apart, so a record may come several times.
     pub guard: Guard,
     /// Where it came before, if it did.
@@ -86,7 +88,7 @@ impl Changes {
             first_edit: 0,
             edit_count: 0,
             untouched_from: 0,
-            free_lock: false,
+            freed: Words::NONE,
             guard,
             earlier,
             latest: new,
@@ -94,10 +96,10 @@ impl Changes {
         new
     }
 
-    /// Has the applier free the record's lock, once its changes are in.
+    /// E12: names the `words` of the record's lock that the batch frees. Each replica frees its own once the changes are in.
     #[inline]
-    pub fn free_lock(&mut self, record: u32) {
-        self.records[record as usize].free_lock = true;
+    pub fn free_lock(&mut self, record: u32, words: Words) {
+        self.records[record as usize].freed |= words;
     }
 
     /// Takes a step of an update that commits. `slot` is the lock holder's copy of the record, and is

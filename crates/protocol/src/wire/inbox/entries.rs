@@ -1,7 +1,7 @@
 //! The entries of a post, which come in groups that share a table and a pattern of edits.
 //!
 //! ```text
-//! group  table (32 bits), bytes of entries (24), bytes of a line's number (3), has edits (1), frees the locks (1),
+//! group  table (32 bits), bytes of entries (24), bytes of a line's number (3), has edits (1), frees this node's words (1),
 //!        bytes of a guard (2), unused (1), then the pattern if it has edits, and the entries
 //! entry  the number of its slot's first line, with any guard in bytes below that, and its operands
 //! ```

@@ -10,6 +10,7 @@ use super::entries::GroupHeading;
 use crate::index::Index;
 use crate::model::bounded::Guard;
 use crate::model::ids::TableId;
+use crate::model::slot::Words;
 use crate::model::update::Change;
 use crate::wire::edits;
 use farline_verbs::LINE_BYTES;
@@ -44,7 +45,7 @@ impl<'a> Likeness<'a> {
     fn of(changes: &'a Changes, touched: &Touched, phase: u32) -> Likeness<'a> {
         Likeness {
             table: touched.place.table,
-            free_lock: touched.free_lock,
+            free_lock: touched.freed != Words::NONE,
             guard_bytes: guard_bytes(changes, touched),
             phase,
             edits: changes.edits_of(touched),

@@ -100,35 +100,44 @@ impl Posts {
         for group in grouping.sort(changes) {
             let (heading, stride) = (group.describe(pattern), group.stride());
             entry.resize(stride + SHORT_ENTRY_BYTES, 0);
-            for touched in group.records() {
-                let placement = map.placement(touched.place.shard);
-                // C1: the spares get the changes too.
-                let holders = if Rule::C1.holds() { &placement.holders } else { placement.serving() };
-                // Only the primary has the lock word.
-                let holders =
-                    if heading.has_edits { holders } else { &holders[..heading.frees_locks.into()] };
-                group.write_entry(touched, entry);
-                for &member in holders {
-                    let (bytes, start) = (&mut by_member[member.index()], &mut group_starts[member.index()]);
-                    if *start == 0 {
-                        *start = bytes.len();
-                        concerned.push(member);
-                        bytes.extend([0; 8]);
-                        bytes.extend_from_slice(pattern);
-                    }
-                    if stride <= SHORT_ENTRY_BYTES {
-                        bytes.extend_from_slice(&entry[..SHORT_ENTRY_BYTES]);
-                        bytes.truncate(bytes.len() - (SHORT_ENTRY_BYTES - stride));
-                    } else {
-                        bytes.extend_from_slice(&entry[..stride]);
+            // E12: a member gets the entries that name its word in one group, and the others in another, if they change anything.
+            for frees_locks in [true, false] {
+                if !(if frees_locks { heading.frees_locks } else { heading.has_edits }) {
+                    continue;
+                }
+                for touched in group.records() {
+                    let placement = map.placement(touched.place.shard);
+                    // C1: the spares get the changes too.
+                    let holders = if Rule::C1.holds() { &placement.holders } else { placement.serving() };
+                    group.write_entry(touched, entry);
+                    let is_named =
+                        |rank| if Rule::E12.holds() { touched.freed.has(rank) } else { heading.frees_locks };
+                    for (_, &member) in
+                        holders.iter().enumerate().filter(|&(rank, _)| is_named(rank) == frees_locks)
+                    {
+                        let (bytes, start) =
+                            (&mut by_member[member.index()], &mut group_starts[member.index()]);
+                        if *start == 0 {
+                            *start = bytes.len();
+                            concerned.push(member);
+                            bytes.extend([0; 8]);
+                            bytes.extend_from_slice(pattern);
+                        }
+                        if stride <= SHORT_ENTRY_BYTES {
+                            bytes.extend_from_slice(&entry[..SHORT_ENTRY_BYTES]);
+                            bytes.truncate(bytes.len() - (SHORT_ENTRY_BYTES - stride));
+                        } else {
+                            bytes.extend_from_slice(&entry[..stride]);
+                        }
                     }
                 }
-            }
-            for member in concerned.drain(..) {
-                let bytes =
-                    &mut by_member[member.index()][std::mem::take(&mut group_starts[member.index()])..];
-                let entry_bytes = bytes.len() - 8 - pattern.len();
-                bytes[..8].copy_from_slice(&GroupHeading { entry_bytes, ..heading }.to_bytes());
+                for member in concerned.drain(..) {
+                    let bytes =
+                        &mut by_member[member.index()][std::mem::take(&mut group_starts[member.index()])..];
+                    let entry_bytes = bytes.len() - 8 - pattern.len();
+                    bytes[..8]
+                        .copy_from_slice(&GroupHeading { entry_bytes, frees_locks, ..heading }.to_bytes());
+                }
             }
         }
     }

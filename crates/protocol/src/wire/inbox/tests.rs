@@ -30,7 +30,7 @@ fn post(changes: &mut Changes, posts: &mut Posts, edits: &[Edit], freed: &[Place
     }
     for &place in freed {
         let record = changes.record(place);
-        changes.free_lock(record);
+        changes.free_lock(record, slot::Words::PRIMARY);
     }
     encode(changes, posts)
 }
@@ -108,6 +108,43 @@ fn entries_and_their_copies_in_the_log_do_what_the_edits_would() {
         assert_eq!(applied, expected);
         assert_eq!(unlocked, freed.iter().map(|place| (place.table, place.offset)).collect());
     }
+}
+
+#[test]
+fn a_member_is_told_to_free_only_its_named_words_and_gets_no_other_bare_entry() {
+    let holders = |first: u16| (0..3).map(|rank| MemberIndex((first + rank) % 3)).collect();
+    let shards =
+        Vec::from_iter((0..4).map(|first| Placement { holders: holders(first), ..Placement::default() }));
+    let map = Map { shards, ..Map::first(77, Epoch(2), vec![crate::fingerprint::member(); 3]) };
+    let (mut random, mut changes, mut posts) =
+        (fastrand::Rng::with_seed(4), Changes::default(), Posts::default());
+    let (shape, mut expected) = (Shape::new(TableId(16), 96, 2, 1000), BTreeSet::new());
+    changes.clear();
+    for place in (0..200).map(|id| shape.place(id)) {
+        let (record, has_edits) = (changes.record(place), random.bool());
+        if has_edits {
+            changes.edit(record, Span::new(0, 8), Change::Set, 1);
+        }
+        for (rank, &member) in map.placement(place.shard).holders.iter().enumerate() {
+            let is_named = random.bool();
+            if is_named {
+                changes.free_lock(record, slot::Words::at(rank));
+            }
+            expected.extend((has_edits || is_named).then_some((member, place.offset, has_edits, is_named)));
+        }
+    }
+    posts.encode(&map, Incarnation(1), BatchNumber(1), &changes, Enclosures::default());
+    let mut found = BTreeSet::new();
+    for member in map.indexes() {
+        let post = Vec::from_iter(posts.bytes(member).as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)));
+        let (words, range) = find(&post);
+        for group in groups(words.as_bytes(), range) {
+            for entry in group.entries(words.as_bytes()) {
+                assert!(found.insert((member, entry.offset, group.has_edits(), group.frees_locks)));
+            }
+        }
+    }
+    assert_eq!(found, expected);
 }
 
 /// In how many of 200 batches the entries do something else than the edits of the updates that are not refused.
