@@ -112,9 +112,13 @@ impl Secret {
 
     /// A number that is the same for all who have this secret and cluster and give these `words`, and tells nothing of them.
     pub(crate) fn scope(&self, words: &str) -> u64 {
+        self.sign(words)[0]
+    }
+
+    /// The same, but long enough to prove that one has the secret.
+    pub fn sign(&self, words: &str) -> [u64; 4] {
         let hash = blake3::keyed_hash(&self.bytes, format!("scope {words} {}", self.cluster).as_bytes());
-        let [scope, ..]: Proof = zerocopy::transmute!(*hash.as_bytes());
-        scope
+        zerocopy::transmute!(*hash.as_bytes())
     }
 
     fn prove(&self, prover: &str, hello: &Hello, statement: &Statement, agent: SocketAddr) -> Proof {

@@ -15,6 +15,7 @@ use farline_verbs::sizes::crowd;
 use farline_verbs::{BODY_WORDS_MAX, Fault, Outbox, Tag};
 use foldhash::HashMap;
 use queue::{Owed, Queue, Route};
+use rustix::event::PollFd;
 use std::cell::Cell;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -159,6 +160,17 @@ impl Endpoint {
         self.relay_trial.is_some()
     }
 
+    /// The relay that requests take just now, if any.
+    pub fn relay_in_use(&self) -> Option<SocketAddr> {
+        let address = self.relay_link.as_ref().map(Link::address);
+        address.filter(|_| address == self.relay_address && !self.relay_health.is_halting())
+    }
+
+    /// Notes that the relay's process has just been heard from, by another way than its link.
+    pub fn hear_of_relay(&mut self) {
+        self.relay_heard = Some(Instant::now());
+    }
+
     /// The bytes that this endpoint's own links have sent and received.
     pub fn wire_bytes(&self) -> u64 {
         self.wire_bytes
@@ -168,6 +180,17 @@ impl Endpoint {
     /// response that has arrived.
     pub fn poll(
         &mut self,
+        outbox: &mut Outbox,
+        wait: Duration,
+        on_response: impl FnMut(Tag, Result<&[u64], Fault>),
+    ) {
+        self.poll_beside(&[], outbox, wait, on_response);
+    }
+
+    /// The same, but it also stops waiting when one of the `others` is ready.
+    pub fn poll_beside(
+        &mut self,
+        others: &[PollFd],
         outbox: &mut Outbox,
         wait: Duration,
         mut on_response: impl FnMut(Tag, Result<&[u64], Fault>),
@@ -185,7 +208,7 @@ impl Endpoint {
         loop {
             let looked = Instant::now();
             let left = if delivered.get() { Duration::ZERO } else { wait.saturating_sub(looked - started) };
-            let woken = self.receive(left.min(WATCH_INTERVAL), looked, deliver);
+            let woken = self.receive(others, left.min(WATCH_INTERVAL), looked, deliver);
             self.post_parked(looked, deliver);
             self.send();
             if woken || delivered.get() || started.elapsed() >= wait {
@@ -333,8 +356,14 @@ impl Endpoint {
         }
     }
 
-    /// Waits once, and gives every link its turn. Says whether the waker was woken.
-    fn receive(&mut self, timeout: Duration, looked: Instant, deliver: &mut impl Deliver) -> bool {
+    /// Waits once, and gives every link its turn. Says whether the waker was woken, or one of the `others` is ready.
+    fn receive(
+        &mut self,
+        others: &[PollFd],
+        timeout: Duration,
+        looked: Instant,
+        deliver: &mut impl Deliver,
+    ) -> bool {
         // A wait costs as much for an idle socket as for a busy one, and in a crowd nearly all are idle.
         let takes_all =
             crowd(self.remotes.len()) == 0 || self.took_all.is_none_or(|it| looked >= it + WATCH_INTERVAL);
@@ -345,7 +374,10 @@ impl Endpoint {
         let is_racing = self.finder.secret.is_for_node && links.clone().any(|link| link.is_racing(looked));
         let timeout = if is_racing { timeout.min(HASTY_WATCH_INTERVAL) } else { timeout };
         let all = self.finder.interests().chain(links.filter_map(Link::interest_unless_held));
-        let mut found = wait_for(all.chain(self.waker.iter().map(Waker::interest)), timeout);
+        let mut found = wait_for(
+            all.chain(self.waker.iter().map(Waker::interest)).chain(others.iter().cloned()),
+            timeout,
+        );
         let mut next = || found.next().unwrap_or_default();
         self.finder.turn(|_| next(), looked);
         for remote in self.remotes.iter_mut().filter(|remote| is_taken(remote)) {
@@ -354,7 +386,9 @@ impl Endpoint {
         if self.relay_link.is_some() {
             self.turn_relay(next(), looked, deliver);
         }
-        self.waker.as_ref().filter(|_| next().readable).inspect(|waker| waker.reset()).is_some()
+        let was_woken =
+            self.waker.as_ref().filter(|_| next().readable).inspect(|waker| waker.reset()).is_some();
+        was_woken || others.iter().map(|_| next()).any(|it| it.readable || it.writable)
     }
 
     fn turn_relay(&mut self, readiness: Readiness, looked: Instant, deliver: &mut impl Deliver) {
