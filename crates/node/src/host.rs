@@ -37,6 +37,8 @@ use std::time::{Duration, Instant};
 
 /// Clients may send RPCs faster than the node responds, so it takes only so many RPCs before it sees to its other work.
 const RPCS_PER_TURN: usize = 256;
+/// The node writes so many responses itself, which is the quickest for a few. The agent's threads share the rest.
+const OWN_RESPONSES_PER_TURN: usize = 4;
 
 /// Every lane of the applier scans all of a cut's entries, so more than this gains nothing.
 const LANES_MAX: usize = 4;
@@ -185,6 +187,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         knocker,
         rpcs: HashMap::new(),
         last_rpc: 0,
+        responses_in_turn: 0,
     };
     host.serve()
 }
@@ -231,6 +234,7 @@ struct Host {
     memory_bytes: u64,
     rpcs: HashMap<RpcId, Rpc>,
     last_rpc: u64,
+    responses_in_turn: usize,
 }
 
 impl Host {
@@ -239,6 +243,7 @@ impl Host {
         self.node.set_live_clock(move || origin.elapsed());
         let (mut denials, mut trailing_log) = (Denials::default(), TrailingLog::default());
         loop {
+            self.responses_in_turn = 0;
             let has_more_rpcs = self.take_rpcs();
             // A copy would answer as this member, and could be sealed in its place while the original serves on.
             assert!(
@@ -350,7 +355,13 @@ impl Host {
     }
 
     fn respond(&mut self, rpc: RpcId, response: &[u64]) {
-        self.rpcs.remove(&rpc).expect("the node answers each RPC once").respond(response);
+        let rpc = self.rpcs.remove(&rpc).expect("the node answers each RPC once");
+        self.responses_in_turn += 1;
+        if self.responses_in_turn <= OWN_RESPONSES_PER_TURN {
+            rpc.respond_here(response)
+        } else {
+            rpc.respond(response)
+        }
     }
 
     fn report(&mut self) -> Report {

@@ -38,6 +38,8 @@ pub const PACKED: u16 = 16;
 /// From a relay to an agent, which counts it among its [callers](crate::relay::cadence). The tag is its name, and in
 /// the answer their number. A gateway does not answer it, and only learns that its caller is a relay.
 pub const CALLERS: u16 = 17;
+/// Either way on a local link: whole frames lie in its ring. The tag is their number of words, and the key their place.
+pub const IN_RING: u16 = 18;
 
 /// More than any reason that farline gives.
 const TEXT_WORDS_MAX: usize = 64;

@@ -105,6 +105,11 @@ impl Secret {
         Secret { cluster: name.into(), ..self }
     }
 
+    /// The same for links that must not leave the machine which has this `identity`.
+    pub(crate) fn confined_to(self, identity: &str) -> Secret {
+        Secret { cluster: format!("{} on {identity}", self.cluster), ..self }
+    }
+
     /// The secret, for storing where only its owner can read it.
     pub fn to_bytes(&self) -> [u8; 32] {
         self.bytes

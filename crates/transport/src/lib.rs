@@ -20,6 +20,7 @@ mod handshake;
 mod idle_sockets;
 mod knocker;
 mod link;
+mod local;
 mod machine;
 mod packing;
 mod path_finder;

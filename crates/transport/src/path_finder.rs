@@ -43,6 +43,14 @@ impl PathFinder {
         opened.inspect_err(|_| self.table.note_failed_call(address, purpose, Instant::now()))
     }
 
+    /// The same for an endpoint's link to its relay, which is never held.
+    pub fn open_to_relay(&mut self, address: SocketAddr) -> Option<Link> {
+        let opened = self.table.take(address, Purpose::Relay).map(Ok).unwrap_or_else(|| {
+            Link::open_to_relay(address, &self.secret).map(|link| link.paced_by(&self.pacer))
+        });
+        opened.inspect_err(|_| self.table.note_failed_call(address, Purpose::Relay, Instant::now())).ok()
+    }
+
     /// Fails if a probe is to take the place of `link`, which has just been watched. One that works over a bridge
     /// gives way to a direct one only if it `may_be_broken` for that.
     pub fn watch(&mut self, link: &Link, may_be_broken: bool, looked: Instant) -> Result<(), Fault> {

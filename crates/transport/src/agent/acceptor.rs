@@ -7,16 +7,16 @@ use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, Replies, Reply};
 use crate::idle_sockets::IdleSockets;
 use crate::reserve::{Reserve, give_up_spare_for};
 use crate::reverse_connections::ReverseConnections;
-use crate::socket::{read_some, unless_blocked};
+use crate::socket::{Socket, read_some, unless_blocked};
 use crate::tls::Tls;
 use crate::waker::{lock, wait_for};
-use crate::{Denials, Secret, frame};
+use crate::{Denials, Secret, frame, local};
 use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
 use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt;
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -33,6 +33,7 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 
 pub struct Acceptor {
     listener: TcpListener,
+    local_listener: Option<local::Listener>,
     shared: Arc<Shared>,
     advertised: SocketAddr,
     /// No earlier than the listener took its address.
@@ -48,7 +49,8 @@ pub struct Acceptor {
 /// A connection that has not finished its handshakes.
 struct Unauthenticated {
     connection: Connection,
-    machine: IpAddr,
+    /// None if it is local.
+    machine: Option<IpAddr>,
     accepted: Instant,
     hello: Hello,
     /// Known once the hello is whole.
@@ -69,6 +71,12 @@ impl Acceptor {
         reserve.stock_spares();
         Ok(Acceptor {
             reverse_connections: ReverseConnections::new(shared.options.secret.clone(), advertised),
+            local_listener: local::Listener::open(
+                &shared.options.secret,
+                listener.local_addr()?,
+                advertised,
+                LISTEN_BACKLOG,
+            ),
             listener,
             shared,
             advertised,
@@ -89,11 +97,14 @@ impl Acceptor {
             ];
             let due =
                 self.reverse_connections.next_due().map(|due| due.saturating_duration_since(Instant::now()));
-            let all = own.into_iter().chain(self.reverse_connections.interests());
+            let local = self.local_listener.as_ref().map(|it| PollFd::new(&it.socket, PollFlags::IN));
+            let all = own.into_iter().chain(local).chain(self.reverse_connections.interests());
             let mut found = wait_for(all, due.unwrap_or(Duration::MAX).min(EXPIRY_INTERVAL));
             let mut next = || found.next().unwrap_or_default();
             let (has_mail, someone_knocks) = (next().readable, next().readable);
-            if next().readable {
+            let (someone_speaks, knocks_locally) =
+                (next().readable, self.local_listener.is_some() && next().readable);
+            if someone_speaks {
                 for (number, unauthenticated) in self.unauthenticated.take_readable() {
                     self.turn(number, unauthenticated);
                 }
@@ -105,25 +116,37 @@ impl Acceptor {
             }
             for (stream, member) in self.reverse_connections.turn(&mut next) {
                 // If that fails, the bridge finds its link broken.
-                let _ = self.take_in(stream, member);
+                let _ = Unauthenticated::by_tcp(stream, member).map(|it| self.take_in(it));
             }
             if has_mail {
                 let Some(letters) = self.shared.acceptor_mailbox.take() else { return };
                 letters.last().inspect(|members| self.reverse_connections.set_members(members));
             }
-            if !someone_knocks {
+            if !someone_knocks && !knocks_locally {
                 self.reserve.stock_spares();
-            } else if self.accept().is_err_and(|error| !give_up_spare_for(&error)) {
-                // Most likely the process is out of descriptors, and the listener stays readable.
-                std::thread::sleep(ACCEPT_RETRY_AFTER);
+            }
+            for is_local in
+                [someone_knocks.then_some(false), knocks_locally.then_some(true)].into_iter().flatten()
+            {
+                if self.accept(is_local).is_err_and(|error| !give_up_spare_for(&error)) {
+                    // Most likely the process is out of descriptors, and the listener stays readable.
+                    std::thread::sleep(ACCEPT_RETRY_AFTER);
+                }
             }
         }
     }
 
-    fn accept(&mut self) -> io::Result<()> {
+    fn accept(&mut self, is_local: bool) -> io::Result<()> {
         for taken in 0..ACCEPTS_PER_TURN_MAX {
-            match unless_blocked(|| self.listener.accept()) {
-                Ok(Some((stream, address))) => self.take_in(stream, address)?,
+            let accept = || match self.local_listener.as_ref().filter(|_| is_local) {
+                Some(listener) => listener.accept().map(|socket| Unauthenticated::new(socket, None)),
+                None => self
+                    .listener
+                    .accept()
+                    .and_then(|(stream, address)| Unauthenticated::by_tcp(stream, address)),
+            };
+            match unless_blocked(accept) {
+                Ok(Some(newcomer)) => self.take_in(newcomer),
                 // With no descriptor it fails even if nobody is waiting, and only the first is known to be.
                 Err(error) if taken == 0 => return Err(error),
                 _ => break,
@@ -132,19 +155,18 @@ impl Acceptor {
         Ok(())
     }
 
-    fn take_in(&mut self, stream: TcpStream, address: SocketAddr) -> io::Result<()> {
-        let newcomer = Unauthenticated::new(stream, address.ip())?;
+    fn take_in(&mut self, newcomer: Unauthenticated) {
         let is_full = self.unauthenticated.count() == self.reserve.unauthenticated_max;
         if let Some(oldest) = self.unauthenticated.remove_first_if(|_| is_full) {
             self.deny(oldest, &Fault::Broken("too many connections are shaking hands".into()));
         }
         self.taken_in += 1;
         self.unauthenticated.insert(self.taken_in, newcomer);
-        Ok(())
     }
 
     fn turn(&mut self, number: u64, mut unauthenticated: Unauthenticated) {
-        let secret = &self.shared.options.secret;
+        let local = self.local_listener.as_ref().filter(|_| unauthenticated.machine.is_none());
+        let secret = local.map_or(&self.shared.options.secret, |it| &it.secret);
         match unauthenticated.advance(secret, self.reserve, self.advertised, self.started) {
             Ok(Some(Reply::Proof)) => self.admit(unauthenticated),
             Ok(Some(Reply::Withdrawal)) => {}
@@ -175,7 +197,8 @@ impl Acceptor {
 
     fn deny(&mut self, mut unauthenticated: Unauthenticated, fault: &Fault) {
         lock(&self.shared.counters).links_denied += 1;
-        self.denials.log(format_args!("a link from {}", unauthenticated.machine), fault);
+        let machine = unauthenticated.machine.unwrap_or(Ipv4Addr::LOCALHOST.into());
+        self.denials.log(format_args!("a link from {machine}"), fault);
         if unauthenticated.replies.is_some() {
             return unauthenticated.connection.send_closing(fault);
         }
@@ -195,13 +218,17 @@ impl AsFd for Unauthenticated {
 }
 
 impl Unauthenticated {
-    fn new(stream: TcpStream, machine: IpAddr) -> io::Result<Unauthenticated> {
+    fn by_tcp(stream: TcpStream, address: SocketAddr) -> io::Result<Unauthenticated> {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE_AFTER)?;
-        Ok(Unauthenticated {
-            connection: Connection::new(stream),
+        Ok(Unauthenticated::new(stream.into(), Some(address.ip())))
+    }
+
+    fn new(socket: Socket, machine: Option<IpAddr>) -> Unauthenticated {
+        Unauthenticated {
+            connection: Connection::new(socket),
             machine,
             accepted: Instant::now(),
             hello: Hello::default(),
@@ -209,7 +236,7 @@ impl Unauthenticated {
             proof: Proof::default(),
             arrived_bytes: 0,
             manifest: None,
-        })
+        }
     }
 
     /// Takes the next step, and returns the endpoint's reply once there is nothing more to wait for. Without TLS it
@@ -233,8 +260,9 @@ impl Unauthenticated {
             None => self.hello.0.as_mut_bytes(),
             Some(_) => self.proof.as_mut_bytes(),
         };
-        self.arrived_bytes +=
-            read_some(&self.connection.socket, &mut awaited[self.arrived_bytes..]).map_err(broken)?;
+        let mut rings = None;
+        let source = local::Opener(&self.connection.socket, &mut rings);
+        self.arrived_bytes += read_some(source, &mut awaited[self.arrived_bytes..]).map_err(broken)?;
         let is_whole = self.arrived_bytes == awaited.len();
         if let Some(replies) = &self.replies {
             let reply = is_whole.then(|| replies.recognise(&self.proof)).transpose()?;
@@ -251,6 +279,14 @@ impl Unauthenticated {
         self.hello.check_start(self.arrived_bytes, secret)?;
         if is_whole {
             self.hello.check_tls(secret)?;
+            if self.machine.is_none() {
+                // It is mapped at once, so that no connection holds two descriptors. Nothing of it is touched before the proof.
+                let file = rings.filter(|_| self.hello.purpose() == Purpose::Relay);
+                let file =
+                    file.ok_or_else(|| Fault::Denied("a local link is to a relay, and has rings".into()))?;
+                let [inward, outward] = local::map(&file).map_err(broken)?;
+                self.connection.set_rings(Some([outward, inward]));
+            }
             reserve.admit(&self.connection.socket, self.hello.is_from_node())?;
             let (challenge, replies) = self.hello.challenge(secret, agent, started.elapsed());
             self.replies = Some(replies);

@@ -1,13 +1,16 @@
 //! RPCs: messages that an agent passes to its node unread, and whose responses it carries back.
 
 use super::server::{Mail, ServerHandle};
+use crate::connection::Connection;
 use farline_verbs::outbox::Header;
 use farline_verbs::{BODY_WORDS_MAX, Fault};
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
 
 /// The most RPCs of each kind that the node has not yet taken.
 const RPCS_MAX: usize = 4096;
+/// A longer response would keep the node from its own work for longer than it takes to wake a thread.
+const WRITTEN_HERE_WORDS_MAX: usize = 512;
 
 /// The RPCs that the node has not yet taken. Those with priority share no room with the others.
 #[derive(Debug, Default)]
@@ -48,6 +51,7 @@ pub struct Rpc {
     link: usize,
     /// Lives as long as that link.
     caller: Weak<()>,
+    connection: Weak<Mutex<Connection>>,
     /// The response's header, until it has been sent.
     header: Option<Header>,
 }
@@ -57,10 +61,10 @@ impl Rpc {
         message: &[u64],
         server: Arc<ServerHandle>,
         link: usize,
-        caller: Weak<()>,
+        (caller, connection): (Weak<()>, Weak<Mutex<Connection>>),
         header: Header,
     ) -> Rpc {
-        Rpc { message: message.to_vec(), server, link, caller, header: Some(header) }
+        Rpc { message: message.to_vec(), server, link, caller, connection, header: Some(header) }
     }
 
     /// What the caller sent.
@@ -79,6 +83,21 @@ impl Rpc {
             ..=BODY_WORDS_MAX => Ok(response.to_vec()),
             words => Err(Fault::Broken(format!("the node's response has {words} words, which is too many"))),
         });
+    }
+
+    /// The same, but this thread writes a short response to the socket itself, if that is free. That spares the response a
+    /// wait for the agent's thread, and costs this one a system call.
+    pub fn respond_here(mut self, response: &[u64]) {
+        let connection = self.connection.upgrade().filter(|_| response.len() <= WRITTEN_HERE_WORDS_MAX);
+        let free = connection.as_ref().and_then(|it| it.try_lock().ok());
+        match free.filter(|it| !it.blocked && it.outbound.unsent_bytes() == 0) {
+            Some(mut connection) => {
+                connection.outbound.push(self.header.take().expect("it is unanswered"), response);
+                // The serving thread hears of it if the socket has failed, or has room for the rest.
+                let _ = connection.send();
+            }
+            None => self.respond(response),
+        }
     }
 
     fn finish(&mut self, outcome: Result<Vec<u64>, Fault>) {

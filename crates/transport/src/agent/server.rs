@@ -61,7 +61,8 @@ impl ServerHandle {
 }
 
 struct ServedLink {
-    connection: Connection,
+    /// The node may [write](Rpc::respond_here) to it between two turns.
+    connection: Arc<Mutex<Connection>>,
     /// A direct link carries one at a time, and a relay's uplink many.
     queues: Queues,
     /// Each of its unanswered RPCs has a weak reference to this.
@@ -78,7 +79,7 @@ struct ServedLink {
 
 impl ServedLink {
     fn respond(&mut self, header: Header, outcome: Result<Vec<u64>, Fault>) {
-        let outbound = &mut self.connection.outbound;
+        let outbound = &mut lock(&self.connection).outbound;
         self.piled_bytes = self.piled_bytes.min(outbound.unsent_bytes());
         match outcome {
             Ok(response)
@@ -148,7 +149,7 @@ impl Server {
                 } else if let Some(link) = self.links.get_mut(&event.token().0) {
                     link.ending |= event.is_read_closed() || event.is_error();
                     link.readable |= event.is_readable() || link.ending;
-                    link.connection.blocked &= !(event.is_writable() || link.ending);
+                    lock(&link.connection).blocked &= !(event.is_writable() || link.ending);
                     self.ready.push(event.token().0);
                 }
             }
@@ -196,7 +197,7 @@ impl Server {
         self.links.insert(
             token,
             ServedLink {
-                connection,
+                connection: Arc::new(Mutex::new(connection)),
                 queues,
                 caller,
                 piled_bytes: 0,
@@ -221,16 +222,18 @@ impl Server {
 
     fn turn(&mut self, token: usize) {
         let Some(link) = self.links.get_mut(&token) else { return };
-        let turned = self.worker.turn(token, link);
+        let shared = link.connection.clone();
+        let connection = &mut *lock(&shared);
+        let turned = self.worker.turn(token, link, connection);
         let counters = &mut self.worker.executor.lines.counters;
-        counters.wire_bytes += link.connection.take_wire_bytes();
-        counters.frames_damaged += u64::from(link.connection.log_damage());
+        counters.wire_bytes += connection.take_wire_bytes();
+        counters.frames_damaged += u64::from(connection.log_damage());
         self.worker.report();
         if turned.is_err() {
             return self.close(token);
         }
         let can_take_more = (link.readable || link.backlog) && !link.queues.is_full();
-        if (can_take_more || link.queues.can_go_on()) && has_room(&link.connection.outbound) {
+        if (can_take_more || link.queues.can_go_on()) && has_room(&connection.outbound) {
             self.ready.push(token);
         }
         if link.queues.due().is_some() && !self.delayed.contains(&token) {
@@ -256,28 +259,33 @@ impl Server {
 
 impl Worker {
     /// One read, the frames that it completes, and one write.
-    fn turn(&mut self, token: usize, link: &mut ServedLink) -> io::Result<()> {
+    fn turn(&mut self, token: usize, link: &mut ServedLink, connection: &mut Connection) -> io::Result<()> {
         if link.readable && !link.backlog {
-            link.readable = link.connection.receive_as_called()? || link.ending;
+            link.readable = connection.receive_as_called()? || link.ending;
         }
-        let served = self.serve_frames(token, link);
+        let served = self.serve_frames(token, link, connection);
         if let Err(fault) = &served {
             self.executor.lines.counters.count_fault(fault);
         }
         // Before the responses leave, so that whoever has a response finds it counted.
         self.report();
         match served {
-            Ok(()) if link.connection.blocked => Ok(()),
-            Ok(()) => link.connection.send().map(drop),
+            Ok(()) if connection.blocked => Ok(()),
+            Ok(()) => connection.send().map(drop),
             Err(fault) => {
-                link.connection.send_closing(&fault);
+                connection.send_closing(&fault);
                 Err(io::ErrorKind::InvalidData.into())
             }
         }
     }
 
-    fn serve_frames(&mut self, token: usize, link: &mut ServedLink) -> Result<(), Fault> {
-        let Connection { inbound, outbound, .. } = &mut link.connection;
+    fn serve_frames(
+        &mut self,
+        token: usize,
+        link: &mut ServedLink,
+        connection: &mut Connection,
+    ) -> Result<(), Fault> {
+        let Connection { inbound, outbound, .. } = connection;
         link.backlog = true;
         link.queues.advance(&mut self.executor, &self.shared.memory, outbound);
         while has_room(outbound) && !link.queues.is_full() {
@@ -292,8 +300,8 @@ impl Worker {
                 Header::RPC => {
                     let has_priority = header.key == Header::PRIORITY;
                     let header = frame::header(frame::RPC_RESPONSE, header.peer, header.tag);
-                    let rpc =
-                        || Rpc::new(body, self.handle.clone(), token, Arc::downgrade(&link.caller), header);
+                    let caller = (Arc::downgrade(&link.caller), Arc::downgrade(&link.connection));
+                    let rpc = || Rpc::new(body, self.handle.clone(), token, caller, header);
                     match lock(&self.shared.rpcs).push(has_priority, rpc) {
                         Ok(()) => self.executor.lines.doorbell_due = true,
                         Err(fault) => outbound.push_fault(header, &fault),

@@ -1,5 +1,6 @@
 //! The buffer in which frames arrive, and are checked and unpacked.
 
+use super::Ring;
 use crate::checksum::{self, HEADING_WORDS, Place};
 use crate::frame;
 use crate::glossary::Glossary;
@@ -27,10 +28,11 @@ pub struct Inbound {
     pub(super) frames_taken: u64,
     /// That of the next frame.
     pub(super) place: Place,
-    /// The frames that came in the last packed one, and which of its words are still to be taken.
+    /// The frames that came in the last packed one or by the ring, and which of its words are still to be taken.
     unpacked: Vec<u64>,
     untaken: Range<usize>,
     learnt: Option<Box<(Glossary, Templates)>>,
+    pub(super) ring: Option<Ring>,
     /// What was damaged, once either end has found something that is.
     pub damage: Option<String>,
 }
@@ -85,6 +87,13 @@ impl Inbound {
             self.place.advance();
             match header.kind {
                 frame::PACKED => {}
+                frame::IN_RING => {
+                    let taken =
+                        self.ring.as_ref().and_then(|it| it.take(header.key, header.tag, &mut self.unpacked));
+                    taken.ok_or_else(|| self.invalid("names words that lie in no ring"))?;
+                    self.untaken = 0..header.tag as usize;
+                    continue;
+                }
                 frame::DAMAGED => return Err(self.damaged("a frame reached the other side damaged".into())),
                 _ => return Ok(Some((header, &self.words[body]))),
             }
@@ -132,7 +141,7 @@ impl Inbound {
     }
 
     pub(super) fn has_unpacked(&self) -> bool {
-        !self.unpacked.is_empty()
+        self.learnt.is_some()
     }
 
     /// What has arrived and is not taken, the rest of a packed frame included.

@@ -5,9 +5,11 @@
 
 mod inbound;
 mod outbound;
+mod ring;
 
 pub use inbound::Inbound;
 pub use outbound::{Outbound, Packing};
+pub use ring::Ring;
 
 use crate::checksum::Place;
 use crate::frame;
@@ -47,6 +49,11 @@ impl Connection {
             wire_bytes: 0,
             arriving: None,
         }
+    }
+
+    /// Makes it an end of a local link, with the rings that lead out and in, or no longer.
+    pub fn set_rings(&mut self, rings: Option<[Ring; 2]>) {
+        (self.outbound.ring, self.inbound.ring) = rings.map(Into::into).unzip();
     }
 
     /// Says where the count of frames starts each way, before any is sent or taken.

@@ -1,5 +1,6 @@
 //! The buffer in which frames are built, and are packed and given their checksums before they leave.
 
+use super::Ring;
 use crate::checksum::{self, HEADING_WORDS, Place};
 use crate::frame;
 use crate::glossary::Glossary;
@@ -16,6 +17,8 @@ const ROUNDED_WORDS_MIN: usize = 128;
 /// A rounded length is a multiple of this, and has no more than so many significant bits.
 const ROUNDING_STEP_WORDS_MIN: usize = 16;
 const ROUNDING_BITS: u32 = 5;
+/// A shorter write costs less in a socket than in a ring.
+const RING_WORDS_MIN: usize = 128;
 /// So many still fit in a frame if packing makes them longer.
 const PACKED_WORDS_MAX: usize = BODY_WORDS_MAX / 2;
 
@@ -62,6 +65,7 @@ pub struct Outbound {
     learnt: Option<Box<(Glossary, Templates)>>,
     /// Those of the frames that are being packed.
     headers: Vec<Header>,
+    pub(super) ring: Option<Ring>,
 }
 
 impl Outbound {
@@ -127,10 +131,17 @@ impl Outbound {
         8 * self.end_words - self.sent_bytes
     }
 
-    /// Gives the frames that were queued since the last send their checksums. It first replaces them by one packed
-    /// frame, if `packing` says so.
+    /// Gives the frames that were queued since the last send their checksums. It first moves them to its ring if it
+    /// can, or else replaces them by one packed frame if `packing` says so.
     pub(crate) fn finish(&mut self, packing: Packing) {
-        if packing.applies_to(self.end_words - self.fresh_words) {
+        let fresh = &self.words[self.fresh_words..self.end_words];
+        if let Some(place) =
+            self.ring.as_mut().filter(|_| fresh.len() >= RING_WORDS_MIN).and_then(|it| it.put(fresh))
+        {
+            let header = Header { key: place, ..frame::header(frame::IN_RING, 0, fresh.len() as u64) };
+            self.forget_fresh();
+            self.push(header, &[]);
+        } else if packing.applies_to(fresh.len()) {
             self.pack(packing);
         }
         checksum::stamp(&mut self.words[self.fresh_words..self.end_words], &mut self.place);

@@ -273,7 +273,7 @@ impl Endpoint {
             // Requests go direct meanwhile, so this link is never held.
             && self.relay_failed.is_none_or(|failed| now >= failed + rest && self.finder.pacer.take_turn(Call::Direct(address)))
         {
-            self.relay_link = self.finder.open(address, Purpose::Relay, false).ok();
+            self.relay_link = self.finder.open_to_relay(address);
             self.relay_failed = self.relay_link.is_none().then_some(now);
         }
         let is_usable = self.relay_link.is_some() && !self.relay_health.is_halting();

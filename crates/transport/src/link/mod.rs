@@ -164,8 +164,15 @@ impl Link {
         }
         if readiness.readable {
             for _ in 0..READS_PER_TURN_MAX {
-                if !self.receive(&mut on_frame).inspect_err(|_| self.report_damage())? {
-                    break;
+                match self.receive(&mut on_frame) {
+                    Ok(true) => {}
+                    Ok(false) => break,
+                    // Anybody on this machine may have taken the socket's name.
+                    Err(_) if self.is_calling_locally() => return self.call_by_tcp(),
+                    Err(fault) => {
+                        self.report_damage();
+                        return Err(fault);
+                    }
                 }
             }
         }

@@ -6,9 +6,9 @@ use crate::handshake::{Hello, PROOF_WORDS, Purpose, Reply};
 use crate::machine::{Call, CallPacer};
 use crate::paths::Path;
 use crate::paths::crawl_detector::CrawlDetector;
-use crate::socket::{self, unconnected};
+use crate::socket::{self, Socket, unconnected};
 use crate::tls::Tls;
-use crate::{Secret, frame};
+use crate::{Secret, frame, local};
 use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
 use std::io::Write;
@@ -24,6 +24,8 @@ pub struct Handshake {
     pub started: Instant,
     /// Whether the call is to end once the agent has proved itself.
     is_knock: bool,
+    /// On a local link, the secret that takes the cluster's place.
+    pub local_secret: Option<Secret>,
 }
 
 impl Handshake {
@@ -33,6 +35,7 @@ impl Handshake {
             hello_sent: false,
             started: Instant::now(),
             is_knock: false,
+            local_secret: None,
         }
     }
 }
@@ -44,7 +47,27 @@ impl Link {
         Ok(Link::on(connect(address)?, handshake, address, secret))
     }
 
-    /// The same for a link that is to carry nothing. It counts as established without the cost of TLS.
+    /// The same for an endpoint's link to its relay, which is [local] if it can be.
+    pub fn open_to_relay(address: SocketAddr, secret: &Secret) -> Result<Link, Fault> {
+        let mut link = Link { is_held: false, ..Link::hold(address, secret, Purpose::Relay)? };
+        link.call_locally().or_else(|_| link.call_by_tcp())?;
+        Ok(link)
+    }
+
+    fn call_locally(&mut self) -> std::io::Result<()> {
+        let secret = local::secret(&self.secret)?;
+        let handshake = Handshake::new(self.purpose, &secret);
+        let (socket, rings) = local::call(&secret, self.address, &handshake.hello)?;
+        self.start_again(
+            socket,
+            Handshake { hello_sent: true, local_secret: Some(secret), ..handshake },
+            false,
+        );
+        self.connection.set_rings(Some(rings));
+        Ok(())
+    }
+
+    /// As [`open`](Self::open), for a link that is to carry nothing. It counts as established without the cost of TLS.
     pub fn knock(address: SocketAddr, secret: &Secret) -> Result<Link, Fault> {
         let handshake = Handshake { is_knock: true, ..Handshake::new(Purpose::Serve, secret) };
         Ok(Link::on(connect(address)?, handshake, address, secret))
@@ -138,6 +161,17 @@ impl Link {
 
     /// Starts the handshake again on a new connection. No frame has left yet, so none is lost.
     pub(super) fn call_again(&mut self) -> Result<(), Fault> {
+        if self.is_calling_locally() && self.call_locally().is_ok() {
+            return Ok(());
+        }
+        self.call_by_tcp()
+    }
+
+    pub(super) fn is_calling_locally(&self) -> bool {
+        self.handshake.as_ref().is_some_and(|it| it.local_secret.is_some())
+    }
+
+    pub(super) fn call_by_tcp(&mut self) -> Result<(), Fault> {
         let (called, purpose) = self.called();
         let handshake = Handshake::new(purpose, &self.secret);
         self.start_again(connect(called)?, handshake, false);
@@ -154,25 +188,26 @@ impl Link {
         }
     }
 
-    fn start_again(&mut self, stream: TcpStream, handshake: Handshake, is_ferried: bool) {
+    fn start_again(&mut self, stream: impl Into<Socket>, handshake: Handshake, is_ferried: bool) {
         (self.connection.socket, self.handshake) = (stream.into(), Some(handshake));
         (self.connection.blocked, self.is_ferried) = (false, is_ferried);
         self.connection.take_wire_bytes();
         (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
+        self.connection.set_rings(None);
         self.end_stall_detection();
         // Its owner has sent all that it had, and may not send again.
-        self.write();
+        self.send();
     }
 
     /// Answers the agent's challenge, if that is awaited and has arrived.
     pub(super) fn take_challenge(&mut self) -> Result<(), Fault> {
         let Some(handshake) = &self.handshake else { return Ok(()) };
-        let (called, _) = self.called();
+        let ((called, _), secret) = (self.called(), handshake.local_secret.as_ref().unwrap_or(&self.secret));
         let (reply, proof) = match self.connection.inbound.next_bare_frame() {
             Ok(None) => return Ok(()),
             Ok(Some((header, body))) if header.kind == frame::CHALLENGE => {
                 let age = if handshake.is_knock { Duration::MAX } else { handshake.started.elapsed() };
-                handshake.hello.respond(&self.secret, (called, age), body)?
+                handshake.hello.respond(secret, (called, age), body)?
             }
             Ok(Some((header, body))) if header.kind == frame::CLOSING => {
                 return Err(frame::decode_fault(header, body));
@@ -190,7 +225,7 @@ impl Link {
         }
         let [outbound, inbound] = handshake.hello.first_places();
         self.connection.count_from(outbound, inbound);
-        if !self.secret.uses_tls {
+        if !secret.uses_tls {
             self.connection.outbound.replace_preamble(&proof);
         } else if self.connection.inbound.waiting_bytes() > 0 {
             // They would pass for frames that had come through TLS.
