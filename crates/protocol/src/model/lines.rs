@@ -12,6 +12,7 @@ const _: () = assert!(SLOT_WORDS_MAX / LINE_WORDS < u128::BITS as usize);
 
 /// A set of lines. Their copies lie side by side, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C, packed(8))]
 pub struct Lines(u128);
 
 #[inline]
@@ -69,14 +70,5 @@ impl Lines {
             0 => position,
             left_out => position - Lines(left_out).words(),
         })
-    }
-
-    /// Where `span`, whose line it has, is in the copies if those are taken for a slot.
-    #[inline]
-    pub fn locate(self, span: Span) -> Span {
-        match !self.0 & ((1 << line_of(span)) - 1) {
-            0 => span,
-            left_out => span.earlier_by(left_out.count_ones() as usize * slot::RECORD_WORDS_PER_LINE),
-        }
     }
 }

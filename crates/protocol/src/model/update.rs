@@ -144,12 +144,6 @@ impl Span {
         usize::from(self.0 >> 6)
     }
 
-    /// The same bytes of the word that comes so many `words` before.
-    #[inline]
-    pub(crate) fn earlier_by(self, words: usize) -> Span {
-        Span(self.0 - ((words as u16) << 6))
-    }
-
     #[inline]
     pub(crate) fn bytes(self) -> usize {
         usize::from(self.0 & 7) + 1
@@ -188,7 +182,7 @@ impl Span {
     }
 
     #[inline]
-    fn set_in(self, word: &mut u64, value: u64) {
+    pub(crate) fn set_in(self, word: &mut u64, value: u64) {
         *word = *word & !self.mask() | value << self.shift() & self.mask();
     }
 

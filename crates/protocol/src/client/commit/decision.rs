@@ -2,7 +2,7 @@
 //!
 //! An update that has missed a lock is refused all the same if its condition is false in a state that a read could be given.
 
-use super::holds::{Hold, HoldIndex, Holds};
+use super::holds::{Hold, HoldIndex, Holds, Sighting};
 use super::pending::Pending;
 use super::waves::Floors;
 use crate::model::bounded::Guard;
@@ -45,11 +45,12 @@ impl Decider {
             self.holds[locked.record as usize] = index;
         }
         // One false condition on one committed version is reason enough. But without the lock that is a read, which must have begun after the
-        // hand-over. It may lack the update of a holder that stopped long ago (R13), and a primary that lags is not believed (D4).
+        // hand-over. It may lack the update of a holder that stopped long ago (R13), and a replica that lags is not believed (D4).
         let is_believed = |hold: &Hold, is_credulous: bool| {
             let is_current =
-                |applied| is_credulous || (hold.is_assured && applied >= floors.since(pending.wave));
-            hold.is_held_for(batch) || (hold.wave >= pending.wave && hold.applied.is_some_and(is_current))
+                || hold.sighting == Sighting::Assured && hold.applied >= floors.since(pending.wave);
+            let is_seen = hold.wave >= pending.wave && hold.sighting != Sighting::Useless;
+            hold.is_held_for(batch) || (is_seen && (is_credulous || is_current()))
         };
         let failed = |is_credulous: bool| {
             first_failed(update.form.tests().iter().map(|&number| {
@@ -58,19 +59,19 @@ impl Decider {
                     return (step, None);
                 }
                 let hold = &holds[self.holds[update.form.steps()[number as usize].record as usize]];
-                (step, is_believed(hold, is_credulous).then(|| hold.lines.locate(step.span).get(&hold.copy)))
+                (step, is_believed(hold, is_credulous).then(|| hold.copy.get(step.span)))
             }))
         };
         let mut own = pending.holds.iter().map(|&index| &holds[index]);
         if let Some(condition) = failed(false) {
-            let ground = |hold: &Hold| if hold.spent_by == batch { CutNumber::END } else { hold.stamp() };
+            let ground =
+                |hold: &Hold| if hold.spent_by == batch { CutNumber::END } else { hold.copy.stamps.newest };
             let ground = own.filter(|hold| is_believed(hold, false)).map(ground).max();
             Verdict::Refused { condition, ground: ground.unwrap_or(CutNumber::END) }
         } else if own.all(|hold| hold.is_held_for(batch)) {
             Verdict::Commits
         } else {
-            let is_unassured =
-                |&index: &HoldIndex| holds[index].applied.is_some() && !holds[index].is_assured;
+            let is_unassured = |&index: &HoldIndex| holds[index].sighting == Sighting::Unassured;
             Verdict::Missed {
                 lacks_assurance: pending.holds.iter().any(is_unassured) && failed(true).is_some(),
             }
@@ -96,19 +97,18 @@ impl Decider {
                 "an update committed under a lock that its writer does not hold"
             );
             holds[index].spent_by = batch;
-            changes.free_lock(self.numbers[locked.record as usize], crate::model::slot::Words::PRIMARY);
+            changes.free_lock(self.numbers[locked.record as usize], holds[index].tally.won);
         }
         for (step, &operand) in pending.form.steps().iter().zip(&pending.operands) {
             let (change, operand) = match step.action {
                 Action::Counter(it) | Action::Bounded(it) | Action::Fetch(it) => (it, operand),
                 Action::Plain(change) => {
                     let hold = &mut holds[self.holds[step.record as usize]];
-                    let span = hold.lines.locate(step.span);
-                    change.apply(span, operand, &mut hold.copy);
+                    let result = hold.copy.change(step.span, change, operand);
                     if guard != Guard::NONE {
                         hold.cast_in_doubt();
                     }
-                    (Change::Set, span.get(&hold.copy))
+                    (Change::Set, result)
                 }
                 Action::Test(..) | Action::TestPrefix | Action::Bound(..) => continue,
             };

@@ -3,7 +3,6 @@
 use super::Writer;
 use super::batch::Batch;
 use super::decision::Verdict;
-use super::holds::State;
 use super::pending::{self, Boxed};
 use super::policy::{
     BACKLOGS_FOR_THE_COMBINER, LOSSES_BEFORE_FORWARDING, RACE_COMMITS_AWAITED, RACE_LOSSES_BEFORE_FORWARDING,
@@ -151,7 +150,8 @@ impl Writer {
             && self.queues.is_late_loser(shared.now, &pending, self.acknowledgements.pulse.writers);
         let next_try = self.next_try(shared.now, view, &pending).filter(|_| !is_short_of_time && !is_late);
         if !has_few && (next_try.is_none() || shared.now >= pending.first_missed + SUSPECT_AFTER) {
-            pending.holds.iter().for_each(|&index| self.stale.suspect(self.locking.holds[index].state));
+            let rivals = pending.holds.iter().filter_map(|&index| self.locking.holds[index].lost_to());
+            rivals.for_each(|found| self.stale.suspect(found));
         }
         // L4: only the combiner waits for a lock while it holds another.
         if Rule::L4.holds() {
@@ -179,8 +179,8 @@ impl Writer {
         let after_rest =
             |tries_per_commit: u32| pending.tried + (usual_commit / tries_per_commit).min(REST_MAX);
         if !form.is_a_race() {
-            let is_combiners = |state| matches!(state, State::Lost(found) if found.involves_combiner() && !self.stale.has(found.holder()));
-            let is_hot = pending.holds.iter().any(|&index| is_combiners(self.locking.holds[index].state));
+            let mut rivals = pending.holds.iter().filter_map(|&index| self.locking.holds[index].lost_to());
+            let is_hot = rivals.any(|found| self.stale.is_combiners(found));
             return (!is_hot && pending.losses < LOSSES_BEFORE_FORWARDING)
                 .then(|| after_rest(TRIES_PER_COMMIT));
         }

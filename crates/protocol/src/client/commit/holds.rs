@@ -1,23 +1,22 @@
-//! A writer's *holds*: the locks that it has asked for, each with the copy of its record that came behind the CAS.
+//! A writer's *holds*: the locks that it has asked for, each with a copy of its record that came behind a CAS.
 //!
 //! Only records whose plain fields are tested or changed are locked. The updates that need one lock at the same time share
 //! its hold, which ends when the last of them has been decided. `waves` sends the requests.
 
+use super::copies::{Fetched, Need, RecordCopy};
+use super::tally::{Standing, Tally};
 use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::form::ALL_WORDS;
 use crate::model::ids::{BatchNumber, CutNumber, TableId, WaveNumber};
 use crate::model::lines::Lines;
-use crate::model::slot::{Lock, STAMP_WORD};
+use crate::model::slot::{Lock, Words};
 use crate::model::table::Place;
+use farline_verbs::prefetch_all;
 use farline_verbs::rules::Rule;
-use farline_verbs::{LINE_WORDS, prefetch_all};
 use foldhash::quality::FixedState;
-use smallvec::SmallVec;
 use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
-/// A vacant hold keeps the memory for a copy of up to this size.
-const KEPT_WORDS_MAX: usize = 4 * LINE_WORDS;
 /// So many buckets for each hold keep it rare that a search meets another, which would miss the cache.
 const BUCKETS_PER_HOLD: usize = 4;
 /// Those of four cache lines, which come in order in about the time of one that is missed.
@@ -37,44 +36,74 @@ pub enum State {
     Unsent,
     Asked,
     Won,
-    /// The CAS found this.
-    Lost(Lock),
+    Lost,
 }
 
+/// What a copy is worth without the lock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Sighting {
+    /// There is none, or it is of several versions.
+    #[default]
+    Useless,
+    Unassured,
+    /// R13: it was known, as its wave left, that no update which holds a lock is overdue.
+    Assured,
+}
+
+/// It fills two lines of the cache.
 #[derive(Debug, Default)]
+#[repr(align(64))]
 pub struct Hold {
     pub place: Place,
     pub state: State,
+    pub tally: Tally,
     /// The wave that has asked for it. Before that it is zero.
     pub wave: WaveNumber,
     /// The batch that has committed under it, and so frees it. Before that it is zero.
     pub spent_by: BatchNumber,
     /// The undecided updates that need it.
     pub users: u32,
-    /// The words that some step needs, and does not only overwrite, as in a form. The copy may lack all others.
-    pub read_words: u64,
-    /// For one that was lost, R13: whether it was known, as its wave left, that no update which holds a lock is overdue.
-    pub is_assured: bool,
-    /// And if the copy is of one version, the last cut that its primary had applied before that.
-    pub applied: Option<CutNumber>,
+    /// What a CAS has found in a word that was taken.
+    rival: Lock,
+    pub copy: RecordCopy,
+    pub sighting: Sighting,
+    /// The last cut that the copy's replica had applied before that was fetched.
+    pub applied: CutNumber,
     /// Whether it waits for an update that has yet to be handed over.
     is_reserved: bool,
     /// The next in its bucket.
     next: u32,
-    pub lines: Lines,
-    /// Those lines, side by side.
-    pub copy: SmallVec<[u64; 2 * LINE_WORDS]>,
+}
+
+const _: () = assert!(size_of::<Hold>() == 128);
+
+/// What one replica has answered for one hold.
+#[derive(Clone, Copy)]
+pub struct Answer<'a> {
+    pub word: usize,
+    /// What the word held, unless the CAS has won.
+    pub taken_by: Option<Lock>,
+    pub copy: Fetched<'a>,
+    pub applied: CutNumber,
+    pub is_assured: bool,
 }
 
 impl Hold {
     #[inline]
-    pub fn is_read(&self) -> bool {
-        self.read_words != 0
+    pub fn is_answered(&self) -> bool {
+        matches!(self.state, State::Won | State::Lost)
     }
 
+    /// E10: whether the answers to `wave` still count for it.
     #[inline]
-    pub fn is_answered(&self) -> bool {
-        matches!(self.state, State::Won | State::Lost(_))
+    pub fn awaits(&self, wave: WaveNumber) -> bool {
+        self.state == State::Asked && self.wave == wave
+    }
+
+    /// If it has missed, what it found.
+    #[inline]
+    pub fn lost_to(&self) -> Option<Lock> {
+        (self.state == State::Lost).then_some(self.rival)
     }
 
     /// L1 and L3: whether an update of this batch may commit on the copy.
@@ -96,30 +125,53 @@ impl Hold {
         }
     }
 
-    /// The last cut that shows in the copy as it was fetched.
-    pub fn stamp(&self) -> CutNumber {
-        CutNumber(self.copy.chunks_exact(LINE_WORDS).map(|line| line[STAMP_WORD]).max().unwrap_or(0))
-    }
-
-    /// Whether one more update, which needs these lines and words, can share it.
+    /// Whether one more update can share it.
     #[inline]
-    fn serves(&self, lines: Lines, read_words: u64) -> bool {
+    fn serves(&self, need: Need) -> bool {
         match self.state {
             State::Unsent => true,
-            State::Asked | State::Won => {
-                !self.is_spent() && self.lines.has_all(lines) && read_words & !self.read_words == 0
+            State::Asked | State::Won => !self.is_spent() && self.copy.need.covers(need),
+            State::Lost | State::Vacant => false,
+        }
+    }
+
+    /// Keeps the better of the two copies: for a hold that may yet win by E11, and otherwise the one that D4 may believe.
+    #[inline]
+    fn take(&mut self, Answer { word, taken_by, copy, applied, is_assured }: Answer) {
+        let had_won = self.tally.won != Words::NONE;
+        self.tally.note_answer(word, taken_by.is_none());
+        if let Some(found) = taken_by.filter(|_| !self.rival.involves_combiner()) {
+            self.rival = found;
+        }
+        if !self.copy.is_read() {
+            return;
+        }
+        let stamps = copy.stamps();
+        let is_better = match taken_by {
+            None => !had_won || stamps.outrank(self.copy.stamps),
+            Some(_) if had_won && self.tally.standing() != Standing::Missed => false,
+            Some(_) => {
+                self.sighting == Sighting::Useless || (stamps.are_of_one_version() && applied > self.applied)
             }
-            State::Lost(_) | State::Vacant => false,
+        };
+        if is_better {
+            copy.keep_in(&mut self.copy, stamps);
+            let sighting = if is_assured { Sighting::Assured } else { Sighting::Unassured };
+            self.sighting = if stamps.are_of_one_version() { sighting } else { Sighting::Useless };
+            self.applied = applied;
         }
     }
 }
 
-/// What is left to do for a hold that has ended.
+/// What is left to do about a record.
 #[derive(Clone, Copy, Debug)]
-pub enum Ending {
-    /// This wave won it, and no update that commits depends on it.
-    Needless(WaveNumber),
-    Lost(Lock),
+pub enum Chore {
+    /// This wave won these words, and no update that commits depends on them.
+    GiveBack(WaveNumber, Words),
+    /// This was found in that word, and may be stale.
+    Found(Lock, Words),
+    /// A hold has missed for this.
+    LostTo(Lock),
 }
 
 #[derive(Debug, Default)]
@@ -132,7 +184,7 @@ pub struct Holds {
     /// The words that updates have needed of each table. A reservation fetches those, and an update that needs more asks again.
     read_lately: Vec<(TableId, u64)>,
     pub unsent: Vec<HoldIndex>,
-    pub endings: Vec<(Place, Ending)>,
+    pub chores: Vec<(Place, Chore)>,
 }
 
 impl Holds {
@@ -150,7 +202,7 @@ impl Holds {
 
     /// Adds a user to the hold of a record, or to a new one if that does not serve.
     #[inline]
-    pub fn join(&mut self, place: Place, lines: Lines, read_words: u64) -> HoldIndex {
+    pub fn join(&mut self, place: Place, need @ Need { read_words, .. }: Need) -> HoldIndex {
         match self.read_lately.iter().position(|it| it.0 == place.table) {
             Some(position) => self.read_lately[position].1 |= read_words,
             None if self.read_lately.len() < TABLES_KNOWN_MAX => {
@@ -158,7 +210,7 @@ impl Holds {
             }
             None => {}
         }
-        let index = self.find_or_make(place, lines, read_words);
+        let index = self.find_or_make(place, need);
         let hold = &mut self[index];
         (hold.users, hold.is_reserved) = (hold.users + 1, false);
         index
@@ -168,7 +220,7 @@ impl Holds {
     #[inline]
     pub fn reserve(&mut self, place: Place, lines: Lines) -> Option<HoldIndex> {
         let read_words = self.read_lately.iter().find(|it| it.0 == place.table).map_or(ALL_WORDS, |it| it.1);
-        let index = self.find_or_make(place, lines, read_words);
+        let index = self.find_or_make(place, Need { lines, read_words });
         let hold = &mut self[index];
         (hold.state == State::Unsent && hold.users == 0).then(|| {
             hold.is_reserved = true;
@@ -187,7 +239,7 @@ impl Holds {
     }
 
     #[inline]
-    fn find_or_make(&mut self, place: Place, lines: Lines, read_words: u64) -> HoldIndex {
+    fn find_or_make(&mut self, place: Place, need: Need) -> HoldIndex {
         if BUCKETS_PER_HOLD * self.count() >= self.buckets.len() {
             self.grow();
         }
@@ -195,9 +247,8 @@ impl Holds {
         let mut next = self.buckets[bucket];
         while let Some(hold) = self.all.get_mut(next as usize) {
             let index = HoldIndex(std::mem::replace(&mut next, hold.next));
-            if hold.place == place && hold.serves(lines, read_words) {
-                hold.lines.add_all(lines);
-                hold.read_words |= read_words;
+            if hold.place == place && hold.serves(need) {
+                hold.copy.need.add(need);
                 return index;
             } else if hold.place == place {
                 // It lives on for its own users, and would only be in the way for any to come.
@@ -212,8 +263,9 @@ impl Holds {
         });
         let hold = &mut self.all[new.0 as usize];
         assert_eq!(hold.state, State::Vacant, "two records would share one hold");
-        (hold.place, hold.state, hold.lines, hold.read_words) = (place, State::Unsent, lines, read_words);
-        (hold.wave, hold.spent_by, hold.applied) = (WaveNumber(0), BatchNumber(0), None);
+        (hold.place, hold.state, hold.sighting) = (place, State::Unsent, Sighting::Useless);
+        (hold.wave, hold.spent_by, hold.rival) = (WaveNumber(0), BatchNumber(0), Lock::FREE);
+        hold.copy.begin(need);
         hold.next = std::mem::replace(&mut self.buckets[bucket], new.0);
         self.unsent.push(new);
         new
@@ -284,26 +336,83 @@ impl Holds {
         self.end_if_unused(index);
     }
 
-    /// L3: a hold that nobody needs ends, but not before its CAS has been answered, since that may have won.
+    /// Takes an answer that the hold [awaits](Hold::awaits). Returns how many users that answers, and adds it to those
+    /// that are `lacking` if it needs its third word.
     #[inline]
-    pub fn end_if_unused(&mut self, index: HoldIndex) {
+    pub fn take_answer(&mut self, index: HoldIndex, answer: Answer, lacking: &mut Vec<HoldIndex>) -> usize {
         let hold = &mut self.all[index.0 as usize];
-        let ending = match hold.state {
-            _ if hold.users > 0 => return,
-            State::Lost(found) => Some(Ending::Lost(found)),
-            State::Won if !hold.is_reserved => {
-                (hold.spent_by == BatchNumber(0)).then_some(Ending::Needless(hold.wave))
+        hold.take(answer);
+        if let Some(found) = answer.taken_by {
+            self.chores.push((hold.place, Chore::Found(found, Words::at(answer.word))));
+        }
+        self.follow_tally(index, lacking)
+    }
+
+    /// The same for a word that `wave` no longer waits for.
+    pub fn note_late(
+        &mut self,
+        index: HoldIndex,
+        wave: WaveNumber,
+        word: usize,
+        lacking: &mut Vec<HoldIndex>,
+    ) -> usize {
+        if !self[index].awaits(wave) {
+            return 0;
+        }
+        self[index].tally.note_late(word);
+        self.follow_tally(index, lacking)
+    }
+
+    /// The word that a hold of `wave` needs next, if it still does. It then counts as asked for.
+    pub fn take_lacking(&mut self, index: HoldIndex, wave: WaveNumber) -> Option<(Place, usize)> {
+        let hold = Some(&mut self[index]).filter(|hold| hold.awaits(wave))?;
+        let Standing::Lacks(word) = hold.tally.standing() else { return None };
+        hold.tally.note_asked(word);
+        Some((hold.place, word))
+    }
+
+    #[inline]
+    fn follow_tally(&mut self, index: HoldIndex, lacking: &mut Vec<HoldIndex>) -> usize {
+        let hold = &mut self.all[index.0 as usize];
+        match hold.tally.standing() {
+            Standing::Waits => return 0,
+            Standing::Lacks(_) => {
+                lacking.push(index);
+                return 0;
             }
+            // From now on updates change the copy, so it is no version that a read could be given.
+            Standing::Won => (hold.state, hold.sighting) = (State::Won, Sighting::Useless),
+            Standing::Missed => {
+                hold.state = State::Lost;
+                self.chores.push((hold.place, Chore::LostTo(hold.rival)));
+                if hold.tally.won != Words::NONE {
+                    self.chores.push((hold.place, Chore::GiveBack(hold.wave, hold.tally.won)));
+                }
+            }
+        }
+        let users = hold.users as usize;
+        self.end_if_unused(index);
+        users
+    }
+
+    /// L3: a hold that nobody needs ends, but not before it has won or missed.
+    #[inline]
+    fn end_if_unused(&mut self, index: HoldIndex) {
+        let hold = &mut self.all[index.0 as usize];
+        match hold.state {
+            _ if hold.users > 0 => return,
+            State::Lost => {}
+            State::Won if !hold.is_reserved && hold.spent_by == BatchNumber(0) => {
+                self.chores.push((hold.place, Chore::GiveBack(hold.wave, hold.tally.won)))
+            }
+            State::Won if !hold.is_reserved => {}
             _ => return,
-        };
-        self.endings.extend(ending.map(|ending| (hold.place, ending)));
+        }
         if hold.state == State::Won && !Rule::L3.holds() {
             return;
         }
         (hold.state, hold.is_reserved) = (State::Vacant, false);
-        if hold.copy.capacity() > KEPT_WORDS_MAX {
-            hold.copy = SmallVec::new();
-        }
+        hold.copy.shed();
         self.vacant.push(index);
         let (bucket, next) = (self.bucket_of(self[index].place), self[index].next);
         let mut link = &mut self.buckets[bucket];

@@ -1,6 +1,7 @@
 //! The updates that wait for their locks, and all that the writer has under way for them.
 
-use super::holds::{Ending, Holds, State};
+use super::copies::Need;
+use super::holds::{Chore, Holds, State};
 use super::hot::HotRecords;
 use super::pending::Boxed;
 use super::releases::Releases;
@@ -30,7 +31,8 @@ impl Locking {
     pub fn is_idle(&self) -> bool {
         self.updates.is_empty()
             && self.holds.count() == 0
-            && self.holds.endings.is_empty()
+            && self.holds.chores.is_empty()
+            && self.waves.is_idle()
             && self.releases.is_idle()
     }
 
@@ -48,8 +50,8 @@ impl Locking {
         for (at, locked) in pending.form.locked().iter().enumerate() {
             self.holds.prefetch_bucket(place(at + 2 * PREFETCH_AHEAD));
             self.holds.prefetch_for(place(at + PREFETCH_AHEAD));
-            let index =
-                self.holds.join(pending.places[locked.record as usize], locked.lines, locked.read_words);
+            let need = Need { lines: locked.lines, read_words: locked.read_words };
+            let index = self.holds.join(pending.places[locked.record as usize], need);
             is_answered &= self.holds[index].state == State::Won;
             pending.holds.push(index);
         }
@@ -73,20 +75,18 @@ impl Locking {
         }
     }
 
-    /// Does what is left to do for the holds that have ended.
+    /// Frees the words that are needless or stale, and notes which records the combiner has.
     pub fn tidy_up(&mut self, shared: &mut Shared, sender: &mut Sender, stale: &Stale, hot: &mut HotRecords) {
-        for (place, ending) in self.holds.endings.drain(..) {
-            match ending {
-                Ending::Needless(wave) => {
-                    self.releases.add(place, Lock::held_by(sender.session.incarnation, wave))
+        for (place, chore) in self.holds.chores.drain(..) {
+            match chore {
+                Chore::GiveBack(wave, words) => {
+                    self.releases.add(place, words, Lock::held_by(sender.session.incarnation, wave))
                 }
-                Ending::Lost(found) => {
-                    if stale.has(found.holder()) {
-                        self.releases.add(place, found);
-                    } else if found.involves_combiner() {
-                        hot.note(place);
-                    }
+                Chore::Found(found, word) if stale.has(found.holder()) => {
+                    self.releases.add(place, word, found)
                 }
+                Chore::LostTo(found) if stale.is_combiners(found) => hot.note(place),
+                Chore::Found(..) | Chore::LostTo(_) => {}
             }
         }
         self.releases.send(shared, sender);

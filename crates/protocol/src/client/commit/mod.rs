@@ -1,7 +1,8 @@
 //! A writer: it locks, posts, says that it is ready, and waits for its cut to close.
 //!
 //! A `pending` update waits in the `queues` until `flow` admits it to `locking`, where it has `holds`, which `waves` ask for
-//! and `releases` give back. `reservations` makes some ahead. Once those are answered, `forming` puts it in a `batch` by its `decision`. `closing` ends that,
+//! and `releases` give back. Each has a `tally` of its words, and one of the `copies`. `reservations` makes some ahead.
+//! Once those are answered, `forming` puts it in a `batch` by its `decision`. `closing` ends that,
 //! through the `acknowledgement`, which is the exchange with the sequencer and has the `pulse` in it. `petitioning` is a batch's part in bounded counters.
 //!
 //! `hot` says which locks are not worth trying, `stale` which may be freed, and `window` how much may be under way. `session` outlives evictions,
@@ -31,6 +32,7 @@ mod scope;
 mod session;
 mod stale;
 mod step;
+mod tally;
 mod usual;
 mod waves;
 mod window;
@@ -218,7 +220,9 @@ impl Writer {
         }
         match (result, kind) {
             (result, Kind::Evicted) => self.stale.on_response(serial, result.unwrap_or_default()),
-            (Ok(words), Kind::Lock(index)) => *news += waves.on_response(holds, serial, index, words),
+            (Ok(words), Kind::Lock(index)) => {
+                *news += waves.on_response(holds, releases, (serial, index), words)
+            }
             (Ok(words), Kind::Post(parcel)) => {
                 batches.for_each(|batch| batch.on_response(&mut self.courier, parcel, words))
             }
@@ -268,11 +272,11 @@ impl Writer {
         }
         self.take_acknowledgements(shared, lateness);
         let sender = &mut Sender { view, outbox, session };
-        self.repeat_broken(shared.now, sender);
+        self.repeat_broken(shared, sender);
         self.batches.iter_mut().for_each(|batch| batch.deliver(shared, sender, &self.courier));
         self.ask_for_rulings(sender);
         self.stale.ask(shared, sender);
-        self.locking.waves.note_progress(shared.now);
+        self.locking.news += self.locking.waves.drive(shared, sender, &mut self.locking.holds);
         self.reservations.expire(shared, &mut self.locking.holds);
         if !self.hidden_pauses.is_in_doubt() {
             self.advance_updates(shared, sender, lateness);
@@ -307,10 +311,11 @@ impl Writer {
         self.queues.ask_to_be_woken(shared);
     }
 
-    fn repeat_broken(&mut self, now: Time, sender: &mut Sender) {
-        for (serial, kind) in self.repeats.due.drain(..) {
+    fn repeat_broken(&mut self, shared: &mut Shared, sender: &mut Sender) {
+        let now = shared.now;
+        for (serial, kind) in self.repeats.take_due(shared, self.courier.has_partners()) {
             match kind {
-                Kind::Lock(index) => self.locking.waves.repeat(sender, &self.locking.holds, serial, index),
+                Kind::Lock(index) => self.locking.waves.repeat(sender, serial, index),
                 Kind::Post(parcel) => {
                     let batches = self.batches.iter_mut().filter(|batch| batch.serial == serial);
                     batches.for_each(|batch| batch.repeat(now, sender, &self.courier, parcel));

@@ -15,8 +15,13 @@ pub const STRAGGLERS_ONE_IN: usize = 4;
 pub const USUAL_TRIPS_AWAITED: u32 = 2;
 /// They are waited for this much longer. Where machines are calm, a wave's updates then stay together.
 pub const STRAGGLING_MARGIN: Duration = Duration::from_millis(1);
-/// The most waves with a request unanswered.
+/// The most waves with a request that is awaited, and with one that is unanswered.
 pub const WAVES_MAX: usize = 64;
+pub const LATE_WAVES_MAX: usize = 1024;
+/// Where a lock may be two words, a request is late if it takes longer than its wave's others by one part in so many.
+pub const LATE_RATIO: u32 = 2;
+/// Its member is asked last until it has answered, and for so long afterwards.
+pub const LATENESS_MEMORY: Duration = Duration::from_millis(400);
 
 /// A reserved lock is kept for so many usual commits, within these bounds. Its read and its caller have that long.
 pub const RESERVED_FOR_COMMITS: u32 = 2;
@@ -59,6 +64,8 @@ pub const SUSPECT_AFTER: Duration = Duration::from_millis(400);
 pub const REST_MAX: Duration = Duration::from_millis(75);
 /// Repeating a request costs far less than joining again, unless its node is gone.
 pub const REPEATS_MAX: u8 = 4;
+/// If nothing needs to wait for it, each repetition after the first comes so much later than the last did.
+pub const REPEAT_PAUSE: Duration = Duration::from_millis(100);
 
 /// All hints are dropped this often, so that a record which has cooled is locked by its writers again.
 pub const LIFETIME: Duration = Duration::from_millis(100);

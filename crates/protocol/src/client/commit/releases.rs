@@ -1,4 +1,5 @@
-//! Frees locks by CAS: those that no update turned out to need, and those that are `stale`.
+//! Frees lock words by CAS: those that no update turned out to need, those that were won too late to count, and those that
+//! are `stale`.
 //!
 //! Most who lock a hot record are refused, and if each kept it for a whole commit, the one that can go on would seldom find it
 //! free.
@@ -7,7 +8,7 @@ use super::request::{Kind, Sender};
 use crate::Time;
 use crate::client::context::{Shared, purpose};
 use crate::model::ids::{Incarnation, MemberIndex, TableId};
-use crate::model::slot::{LOCK_OFFSET, Lock};
+use crate::model::slot::{LOCK_OFFSET, Lock, Words};
 use crate::model::table::Place;
 use crate::wire::layout;
 use smallvec::SmallVec;
@@ -28,23 +29,30 @@ struct Release {
 
 #[derive(Debug, Default)]
 pub struct Releases {
-    unsent: Vec<(Place, Lock)>,
+    unsent: Vec<(Place, Words, Lock)>,
+    /// Likewise, for those whose replicas are known: each with what it holds, and where its slot is.
+    addressed: Vec<((MemberIndex, TableId), Lock, u64)>,
     /// By their serials.
     unanswered: BTreeMap<u32, Release>,
 }
 
 impl Releases {
-    /// Has the record's lock freed if it still holds `lock`.
-    pub fn add(&mut self, place: Place, lock: Lock) {
-        self.unsent.push((place, lock));
+    /// Has those of these `words` freed that the record has, and that still hold `lock`.
+    pub fn add(&mut self, place: Place, words: Words, lock: Lock) {
+        self.unsent.push((place, words, lock));
+    }
+
+    /// The same for the word at one replica.
+    pub fn add_at(&mut self, member: MemberIndex, table: TableId, offset: u64, lock: Lock) {
+        self.addressed.push(((member, table), lock, offset));
     }
 
     pub fn retain_unsent(&mut self, keep: impl Fn(Place) -> bool) {
-        self.unsent.retain(|&(place, _)| keep(place));
+        self.unsent.retain(|&(place, ..)| keep(place));
     }
 
     pub fn is_idle(&self) -> bool {
-        self.unanswered.is_empty()
+        self.unanswered.is_empty() && self.addressed.is_empty()
     }
 
     pub fn oldest_sent(&self) -> Option<Time> {
@@ -56,18 +64,21 @@ impl Releases {
     }
 
     pub fn send(&mut self, shared: &mut Shared, sender: &mut Sender) {
-        let map = sender.view.map();
-        let target = |&(place, _): &(Place, Lock)| (map.primary(place.shard), place.table);
-        self.unsent.sort_by_key(|it| (target(it), it.1.0));
-        let runs = self.unsent.chunk_by(|one, next| target(one) == target(next));
+        for (place, words, lock) in self.unsent.drain(..) {
+            let lockers = sender.view.map().lockers(place.shard);
+            let members = words.ranks().filter_map(|word| lockers.get(word));
+            self.addressed.extend(members.map(|&member| ((member, place.table), lock, place.offset)));
+        }
+        self.addressed.sort_by_key(|&(target, lock, _)| (target, lock.0));
+        let runs = self.addressed.chunk_by(|one, next| one.0 == next.0);
         for run in runs.flat_map(|run| run.chunks(LOCKS_PER_REQUEST_MAX)) {
-            let ((member, table), serial) = (target(&run[0]), shared.serials.take(purpose::BATCH));
-            let locks = run.iter().map(|&(place, lock)| (lock, place.offset + LOCK_OFFSET)).collect();
+            let ((member, table), serial) = (run[0].0, shared.serials.take(purpose::BATCH));
+            let locks = run.iter().map(|&(_, lock, offset)| (lock, offset + LOCK_OFFSET)).collect();
             let release = Release { sent: shared.now, member, table, locks };
             release.request(sender, serial);
             self.unanswered.insert(serial, release);
         }
-        self.unsent.clear();
+        self.addressed.clear();
     }
 
     pub fn repeat(&self, sender: &mut Sender, serial: u32) {

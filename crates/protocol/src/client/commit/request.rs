@@ -1,12 +1,12 @@
 //! The kinds of request that a writer makes for its locks and batches, how each is told from its tag, and which are to be repeated.
 
-use super::policy::REPEATS_MAX;
-use crate::HashMap;
-use crate::client::context::{View, purpose};
+use super::policy::{REPEAT_PAUSE, REPEATS_MAX};
+use crate::client::context::{Shared, View, purpose};
 use crate::model::ids::MemberIndex;
 use crate::wire::delivery::Parcel;
 use crate::wire::inbox::Session;
 use crate::wire::tags::{self, PART_BITS};
+use crate::{HashMap, Time};
 use farline_verbs::{Outbox, Peer, WorkRequest};
 
 /// The top three bits of a tag's part give the kind, and the rest its index.
@@ -79,7 +79,8 @@ impl Sender<'_> {
 /// The unanswered requests whose links have broken. By R1, whatever lands of one does so before its repetition.
 #[derive(Debug, Default)]
 pub struct Repeats {
-    pub due: Vec<(u32, Kind)>,
+    /// Each with the moment for its repetition, once the time is known.
+    due: Vec<(u32, Kind, Option<Time>)>,
     /// How often that has happened to each. All of them break together if they share the link to a relay.
     times: HashMap<(u32, Kind), u8>,
 }
@@ -87,10 +88,21 @@ pub struct Repeats {
 impl Repeats {
     /// Returns whether the session can go on.
     pub fn note_broken(&mut self, serial: u32, kind: Kind) -> bool {
-        self.due.push((serial, kind));
+        self.due.push((serial, kind, None));
         let times = self.times.entry((serial, kind)).or_default();
         *times = times.saturating_add(1);
         *times <= REPEATS_MAX
+    }
+
+    /// Takes those whose time has come. Where a writer `goes_round` a member that has gone, its requests for locks wait for
+    /// the next map. Using their tries up at once would end the session, and a join waits for every member.
+    pub fn take_due(&mut self, shared: &mut Shared, goes_round: bool) -> Vec<(u32, Kind)> {
+        let is_due = |(serial, kind, moment): &mut (u32, Kind, Option<Time>)| {
+            let rests = goes_round && matches!(kind, Kind::Lock(_) | Kind::Release);
+            let pauses = self.times.get(&(*serial, *kind)).filter(|_| rests).map_or(0, |times| times - 1);
+            shared.is_due(*moment.get_or_insert(shared.now + REPEAT_PAUSE * pauses.into()))
+        };
+        self.due.extract_if(.., is_due).map(|(serial, kind, _)| (serial, kind)).collect()
     }
 
     #[inline]

@@ -7,10 +7,11 @@ use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::operation::{Done, Failure};
 use crate::client::rpcs;
+use crate::map::COPIES;
 use crate::model::ids::{BatchNumber, Epoch};
 use crate::model::limits::forwarded_max;
 use crate::model::session_outcome::SessionOutcome;
-use crate::model::slot::Lock;
+use crate::model::slot::{Lock, Words};
 use crate::model::table::Place;
 use crate::timing::{CLIENT_RETRY_INTERVAL, PATIENCE, RETRY_INTERVAL_MAX, retry_interval};
 use crate::wire::delivery::Courier;
@@ -104,7 +105,9 @@ impl Writer {
                 pending.is_too_slow_for_locks |= shared.now >= pending.tried + PATIENCE;
             }
         }
-        left_behind.into_iter().for_each(|(place, lock)| self.locking.releases.add(place, lock));
+        left_behind
+            .into_iter()
+            .for_each(|(place, lock)| self.locking.releases.add(place, Words::first(COPIES), lock));
         self.session = Some(Session { writer_id, incarnation });
         (self.stale, self.joined) = (Stale::new(metadata.map.epoch, oldest_standing), shared.now);
         self.incarnations = [Some(incarnation), self.incarnations[0]];

@@ -4,12 +4,12 @@
 //! the combiner would take many seconds to clear. Most are of writers older than all that stood when this one joined. Of any
 //! other that keeps its updates waiting, it asks the sequencer by a READ.
 
-use super::holds::State;
 use super::request::{Kind, Sender};
 use crate::Time;
 use crate::client::context::{Shared, purpose};
 use crate::model::ids::{Epoch, Incarnation};
 use crate::model::limits::WRITERS_MAX;
+use crate::model::slot::Lock;
 use crate::timing::HEARTBEAT_INTERVAL;
 use crate::wire::layout::{CONTROL, control};
 use std::collections::BTreeSet;
@@ -42,9 +42,14 @@ impl Stale {
             || self.evicted.contains(&holder)
     }
 
-    /// Takes a hold of an update that is kept waiting.
-    pub fn suspect(&mut self, state: State) {
-        let State::Lost(found) = state else { return };
+    /// Whether the present combiner holds that word or is next.
+    #[inline]
+    pub fn is_combiners(&self, found: Lock) -> bool {
+        found.involves_combiner() && !self.has(found.holder())
+    }
+
+    /// Takes what has kept an update waiting.
+    pub fn suspect(&mut self, found: Lock) {
         let holder = found.holder();
         if self.suspects.len() < SUSPECTS_MAX && !holder.is_combiner() && !self.has(holder) {
             self.suspects.insert(holder);
