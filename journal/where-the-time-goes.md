@@ -8,3 +8,46 @@ Only the full size can show that, since the waits come from the slowest of many 
 1. At the customer's size, how long does each phase take beside the least that the machines could need, how long is its tail, and what do the machines do meanwhile?
 2. How much of a trip of 27 ms is the network's own, and how much the relay's pacing? Which part of a cut takes the time?
 3. What is the sequencer's machine busy with under `bounded`?
+
+## Before the new engine
+
+This is `66a5396a` with its defaults on 64 virtual machines of 8 cores, with 8 workers each, TLS and 2 billion records. It is one run, with 30 s of moving, and had no violation.
+`scripts/where-time-goes` recorded it. **It was a bad draw:** a fifth of all time was stolen, and ten machines lost about half. The same code had made 5.7 million a second on a good one.
+
+| Phase | The limit | Half / 90% / all done, s | Computing | Sending | On disk | Stolen | Waiting | What for, and why the last were last |
+| --- | --- | --- | --: | --: | --: | --: | --: | --- |
+| Found | About 1 s | 3.6 / 3.7 / 3.8 | 2% | 4% | 0 | 5% | 89% | The founders gather for 3 s. There is no tail. |
+| Load | 40 s | 251 / 270 / **322** | 11% | 19% | 0 | 17% | 52% | Commits, with 1 MiB in flight for each worker, and 24 changes of map. The last three machines lost 41 to 48% to their hosts, and had as much to load as the others. |
+| Move | 27 M a second | **3.25 M a second** | 23% | 21% | 0 | 20% | 36% | See below. It runs for a fixed time, so its tail is in the requests. |
+| Audit | 13 s | 35.7 / 35.9 / 36.0 | 9% | 15% | 0 | 14% | 61% | Reads. All end at a barrier, which hides the tail. |
+
+The shares are of all cores, from the kernel's counters, over each machine's own time in the phase. *Sending* is the kernel's time, most of which is the network's. The tunnel's own programs count as computing, and so does the recorder, at 1%.
+
+**How the limits were counted.** Such machines carried 225 MB/s each in bare requests, or 14.4 GB/s together. A load sends three copies of 192 GB, and the audit reads one. A move of the prototype takes 530 bytes.
+Its 4.6 CPU-µs would allow over 60 million, so bytes are the limit. The bare messages of this design carried 11 to 12 million on a draw like this one. A move needs four trips after its read, and a bare trip beside the load took 8.9 ms.
+
+| Request | Typical | Slowest 1% | The limit | Mean waits, ms |
+| --- | --: | --: | --: | --- |
+| A move | 275 ms | 1,351 ms | 36 ms | 37 in the writer's queue, 32 for the lock, 73 for the posts, and **194 for the commit** |
+| A read | 59 ms | 587 ms | 9 ms | 15 in the queue, 51 for the first trip, and 13 for later ones |
+| A bare datagram beside them | 8.9 ms | 92 ms | 2 ms | |
+
+| Machine, by its rate | Moves a second | Its typical move | Stolen | Idle | Its bare trip, typical / slowest 1% |
+| --- | --: | --: | --: | --: | --- |
+| The slowest | 22,918 | 621 ms | 49% | 29% | 40 / 121 ms |
+| The seventh slowest | 34,128 | 468 ms | 48% | 21% | 27 / 144 ms |
+| The median | 54,602 | 277 ms | 27% | 31% | 8 / 86 ms |
+| The quickest | 64,648 | 251 ms | 0% | 60% | 4 / 72 ms |
+
+On the median machine the workers took 1.2 cores, the agent 0.5, the relay 0.5, the node and its applier 0.2, and the tunnel 1.2.
+
+Two shorter runs on 128 million records logged the parts of a trip and of a cut.
+
+- **A cut waits for the slowest trio.** It was stored after 7 ms, and two thirds of the members had applied it after 25 to 45 ms. But it closed after 55 to 82 ms, when only six or seven still lagged. Some replica of every shard must apply it, and
+  of 1,024 random trios, one nearly always lies among the slowest seven machines. Only one cut is open at a time, so a commit takes about two.
+- **Quicker sweeps gain nothing.** With 3,500 writes a second a request waited 9 ms for its sweep and flew for 14. With 7,000 it waited 5 and flew for 16. Each setting ran twice for 3 s, in turn.
+- **Setting a slow member aside costs more than it saves.** That happened every 12 s or so, and the rate then fell to a third for 2 to 3 s. Those seconds are the slowest 1%.
+- **`bounded` made 1.5 million, against 2.7 for `moves`.** The arbiter took 36 to 44 ms of each cut, in series with the rest, and the sequencer's main thread was 80% busy.
+
+**So the machines mostly wait, and the cure is in how they coordinate:** several cuts at once, few trios, locks that go round a slow primary, and no change of map for a member that holds nobody up.
+The slowest four machines make 3% of the moves, so the slowest 1% cannot come within 200 ms until those have less to do. That is a reason for one engine on each machine, and for fewer bytes.
