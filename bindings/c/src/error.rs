@@ -48,6 +48,10 @@ pub const FARLINE_CLUSTER_STOPPING: FarlineError = 16;
 /// A member of the client's group was lost, or one has come or gone. Join the group again. An update that ends so did
 /// not happen. Of a load, or of an update too large for one step, a part may have.
 pub const FARLINE_GROUP_CHANGED: FarlineError = 17;
+/// The cluster has been started anew, and has all that this client has seen. Connect anew, and open the tables again.
+pub const FARLINE_WENT_BACK: FarlineError = 18;
+/// The same, or it has been repaired, and it may lack changes that this client has read or has had acknowledged.
+pub const FARLINE_WENT_BACK_LOST: FarlineError = 19;
 
 thread_local! {
     static LAST_MESSAGE: RefCell<CString> = RefCell::default();
@@ -115,6 +119,8 @@ pub(crate) fn report(error: &Error) -> FarlineError {
         Error::Paused => FARLINE_PAUSED,
         Error::Stopping => FARLINE_CLUSTER_STOPPING,
         Error::GroupChanged { .. } => FARLINE_GROUP_CHANGED,
+        Error::WentBack { lost: false } => FARLINE_WENT_BACK,
+        Error::WentBack { lost: true } => FARLINE_WENT_BACK_LOST,
         Error::Io(_) => FARLINE_STOPPED,
         _ => FARLINE_FAILED,
     }

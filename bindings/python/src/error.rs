@@ -30,7 +30,8 @@ exceptions!(
     TableExistsError,
     TimedOutError,
     TooLargeError,
-    UnknownError
+    UnknownError,
+    WentBackError
 );
 
 /// Names an update whose outcome was unknown, to the client that sent it.
@@ -81,6 +82,7 @@ pub fn exception_like(error: &Error) -> PyErr {
         Error::GroupChanged { is_partial } => GroupChangedError::new_err((message, *is_partial)),
         Error::Paused => PausedError::new_err(message),
         Error::Stopping => StoppingError::new_err(message),
+        Error::WentBack { lost } => WentBackError::new_err((message, *lost)),
         Error::Partial(_) => PartialError::new_err(message),
         Error::SnapshotTooOld => SnapshotTooOldError::new_err(message),
         Error::Lost { .. } => LostError::new_err(message),

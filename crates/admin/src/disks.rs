@@ -6,7 +6,7 @@ use crate::jobs::Progress;
 use crate::{scan, schedule};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farline::Client;
-use farline_node::RedoDirectory;
+use farline_node::{HeldFiles, RedoDirectory};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{CutNumber, ShardId, TableId};
 use farline_protocol::model::reach::{CATALOG, Origin, Reach};
@@ -55,14 +55,15 @@ pub struct VerifiedDisk {
 
 struct Disk<'a> {
     path: &'a Path,
-    files: RedoDirectory,
+    files: HeldFiles,
     survey: Survey,
 }
 
 impl Disk<'_> {
     fn read(path: &Path) -> Result<Disk<'_>> {
-        let mut files = RedoDirectory::open(path)?;
-        let survey = redo::survey(&mut files).with_context(|| format!("cannot list {}", path.display()))?;
+        let mut files = HeldFiles::of(&mut RedoDirectory::open(path)?)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        let survey = redo::survey(&mut files)?;
         Ok(Disk { path, files, survey })
     }
 

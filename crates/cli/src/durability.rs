@@ -11,8 +11,5 @@ pub fn describe(
         Some(cut) => format!("cut {cut} is durable, which is {behind_seconds:.1} s behind"),
     };
     let standing = standing + &holdup.as_ref().map_or(String::new(), |holdup| format!(": {holdup}"));
-    let disks = troubled_disks
-        .iter()
-        .map(|it| format!("the disk of {} on {}: {}", it.address, it.machine, it.reason));
-    [standing].into_iter().chain(disks).collect()
+    [standing].into_iter().chain(troubled_disks.iter().map(ToString::to_string)).collect()
 }

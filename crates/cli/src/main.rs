@@ -33,6 +33,7 @@ mod selection;
 mod start;
 mod status;
 mod stop;
+mod sync;
 mod table;
 mod top;
 mod up;
@@ -79,6 +80,9 @@ enum Command {
     Export(export::Arguments),
     /// Write one committed state of all tables to the nodes' disks, while traffic goes on, or list those there are
     Checkpoint(checkpoint::Arguments),
+    /// Wait until every change so far is on the disks of three machines
+    #[command(hide = true)]
+    Sync(sync::Arguments),
     /// Refuse further updates, take a checkpoint, and only then end the nodes
     Stop(checkpoint::Saving),
     /// Bring a checkpoint back, on any number of nodes, or one table of it
@@ -175,6 +179,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Load(arguments) => load::run(arguments),
         Command::Export(arguments) => export::run(arguments),
         Command::Checkpoint(arguments) => checkpoint::run(arguments),
+        Command::Sync(arguments) => sync::run(arguments),
         Command::Stop(arguments) => stop::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),
         Command::Salvage(arguments) => salvage::run(arguments),

@@ -225,3 +225,24 @@ fn status_says_nothing_of_a_log_that_is_off() {
     succeed(&mut sandbox.farline("down --cluster c"));
     assert!(!text.contains("redo") && !object.to_string().contains("durab"), "{text}\n{object}");
 }
+
+#[test]
+fn sync_returns_when_three_disks_have_a_change_and_says_which_disk_it_waits_for() {
+    let logged = Logged::start(4);
+    succeed(&mut logged.farline("table create t --records 1000 a:u64"));
+    succeed(&mut logged.farline("sync"));
+    let address =
+        connect(&logged.cluster).status().unwrap().nodes.into_iter().find(|it| it.pid == logged.pids[1]);
+    let address = address.unwrap().address;
+    fs::remove_dir_all(logged.disk(1)).unwrap();
+    succeed(&mut logged.farline("update t 7.a=5"));
+    fail(&mut logged.farline("sync --timeout 1s"), &format!("the disk of {address}"));
+
+    let closed = connect(&logged.cluster).status().unwrap().durability.unwrap().closed;
+    succeed(&mut logged.farline(&format!("drain {address}")));
+    logged.pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
+    for disk in [0, 2, 3] {
+        let alone = json(&mut logged.sandbox.farline(&format!("verify --disks disk-{disk}")));
+        assert!(alone["cut"].as_u64() >= Some(closed) && records(&alone) == 1000, "{alone}");
+    }
+}

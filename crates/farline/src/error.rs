@@ -1,6 +1,6 @@
 //! What can go wrong, and whether anything changed.
 
-use farline_protocol::wire::message::{Rejection, Response};
+use farline_protocol::wire::message::{Rejection, Response, WENT_BACK};
 
 /// A result with farline's [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -79,6 +79,16 @@ pub enum Error {
     /// `farline stop` is saving the tables, and then ends the nodes. Should it fail, changes are taken again.
     #[error("the change did not happen, because the cluster is being stopped")]
     Stopping,
+    /// The cluster has been stopped and started, has come back from its disks, or has been repaired. Every further call of
+    /// this client fails so. Connect anew, and open the tables again.
+    #[error(
+        "{WENT_BACK}, {}: connect anew, and open the tables again",
+        if *lost { "and may lack changes that this client has seen" } else { "and has all that this client has seen" }
+    )]
+    WentBack {
+        /// If this is `false`, the cluster has every change that this client has read, or has had acknowledged.
+        lost: bool,
+    },
     /// A load, a checkpoint or a restore stopped after it had changed something, or may have. These take
     /// many steps, and running one again does no harm.
     #[error("stopped part of the way, and can be run again: {0}")]

@@ -53,8 +53,8 @@ impl Client {
 #[cold]
 fn refusal(is_earlier: bool) -> Error {
     Error::Invalid(if is_earlier {
-        "a table, field or snapshot is from before the cluster was repaired: open the table again, or take a new snapshot"
+        "a table, field or snapshot is from before the cluster was repaired or started anew: open the table again, or take a new snapshot"
     } else {
-        "a table, field or snapshot is of another cluster, or this one has been repaired since this client connected"
+        "a table, field or snapshot is of another cluster, or this one has been repaired or started anew since this client connected"
     }.into())
 }

@@ -72,6 +72,7 @@ mod shared;
 mod snapshot;
 mod stops;
 mod submitted;
+mod sync;
 mod table;
 mod time_left;
 mod transaction;

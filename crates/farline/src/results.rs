@@ -115,6 +115,8 @@ impl Driver {
     pub fn explain(&self, failure: Failure, update: Option<Token>) -> Error {
         let or_silence = |trouble: String| if trouble.is_empty() { "no answer came".into() } else { trouble };
         match failure {
+            Failure::WentBack { lost } => Error::WentBack { lost },
+            Failure::TimedOut(_) if let Some(lost) = self.engine.went_back() => Error::WentBack { lost },
             Failure::TimedOut(trouble) => Error::TimedOut(or_silence(trouble)),
             Failure::Unknown(trouble) => Error::Unknown {
                 reason: or_silence(trouble),

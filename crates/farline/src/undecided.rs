@@ -32,6 +32,9 @@ impl Client {
             if let Some(outcome) = outcome {
                 return self.until(deadline).interpret(update, outcome);
             }
+            if let Some(lost) = self.connection.driver().engine.went_back() {
+                return Err(Error::WentBack { lost });
+            }
             let left = self.connection.time_until(deadline);
             if left.is_zero() || self.connection.is_interrupted() {
                 return Err(Error::undecided(update));

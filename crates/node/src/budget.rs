@@ -4,11 +4,14 @@
 use crate::machine;
 use anyhow::{Result, ensure};
 use farline_protocol::node::Settings;
+use farline_protocol::redo::Sizes;
 
 /// Left for batches in transit, the workers beside the node, and the system.
 const RESERVE_BYTES: u64 = 1280 << 20;
 /// Updates wait while the log is full, so a size that has lost its unit must not be taken at its word.
 const LOG_BYTES_MIN: u64 = 1 << 20;
+/// The redo log's queue must hold a few frames, however small the log is made.
+const QUEUE_BYTES_MIN: u64 = 16 << 20;
 
 /// What one node may spend. With `Option<u64>` it is what the operator has asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -19,6 +22,16 @@ pub struct Budget<T = u64> {
     pub history_bytes: T,
     /// For the log.
     pub log_bytes: T,
+}
+
+impl Budget {
+    /// Gives the redo log's queue a quarter of the room for the log, since both hold chunks. The tables then have as much
+    /// memory with a redo log as without, and so fit when that is turned on.
+    pub(crate) fn take_queue(&mut self) -> Sizes {
+        let bytes = (self.log_bytes / 4).min(Sizes::default().queue_bytes as u64);
+        self.log_bytes -= bytes;
+        Sizes::with_queue(bytes.max(QUEUE_BYTES_MIN) as usize)
+    }
 }
 
 impl Budget<Option<u64>> {
@@ -74,6 +87,16 @@ mod tests {
                 assert!(each * nodes < total, "{it:?} for {nodes} in {total}");
                 assert!(log_bytes.is_some() || it.memory_bytes >= total / 4 * 3 / nodes, "{it:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_redo_logs_queue_comes_out_of_the_room_for_the_log() {
+        for total in [4 << 30, 128 << 30] {
+            let whole = Budget::default().within(total, 1).unwrap();
+            let mut left = whole;
+            let queue_bytes = left.take_queue().queue_bytes as u64;
+            assert_eq!(Budget { log_bytes: left.log_bytes + queue_bytes, ..left }, whole);
         }
     }
 

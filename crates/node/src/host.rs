@@ -21,7 +21,7 @@ use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::model::limits::MEMBERS_MAX;
 use farline_protocol::model::receipt::DiskId;
 use farline_protocol::node::{Effect, Knocks, Node, RpcId, Settings};
-use farline_protocol::redo::{Sizes, Writer};
+use farline_protocol::redo::Writer;
 use farline_protocol::wire::message::{self, Report, Response};
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{
@@ -90,8 +90,9 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         machine::refuse_a_limit_on_time()?;
     }
     let Options { memory_bytes, history_bytes, log_bytes, founders, .. } = options;
-    let budget = Budget { memory_bytes, history_bytes, log_bytes }.complete(1)?;
-    let mut settings = Settings { founders, log_bytes: budget.log_bytes, ..Settings::default() }
+    let mut budget = Budget { memory_bytes, history_bytes, log_bytes }.complete(1)?;
+    let redo = options.redo.is_some().then(|| budget.take_queue());
+    let mut settings = Settings { founders, log_bytes: budget.log_bytes, redo, ..Settings::default() }
         .with_history(budget.history_bytes);
     settings.may_have_forerunner = !is_brand_new(&options.cluster);
     let generation = Generation::of_this_machine().unwrap_or_else(|error| {
@@ -108,7 +109,6 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let checkpoint_store =
         CheckpointStore::new(cluster.clone(), id, options.data.as_deref(), options.scheduling)?;
     let waker = Waker::new()?;
-    settings.redo = options.redo.is_some().then(Sizes::default);
     let start_log = |(path, sizes)| {
         RedoLog::start(path, options.data.as_deref(), Writer::new(sizes, DiskId(id.0)), waker.clone())
     };
@@ -389,6 +389,7 @@ impl Host {
             frames_damaged: agent.frames_damaged,
             memory_bytes: self.memory_bytes,
             metrics: self.metrics.as_ref().map(|metrics| metrics.address),
+            disk: self.node.disk().map(Box::new),
             durability: self.node.durability().map(Box::new),
             saving: Box::new(self.checkpoint_store.report(self.node.present())),
             activity,

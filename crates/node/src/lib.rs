@@ -26,5 +26,5 @@ pub use checkpoint_store::{Scheduling, confirmed_checkpoints, is_directory, remo
 pub use host::{Options, run};
 pub use log_queue::LogQueue;
 pub use predecessor::listen;
-pub use redo::RedoDirectory;
+pub use redo::{HeldFiles, RedoDirectory};
 pub use termination::Termination;

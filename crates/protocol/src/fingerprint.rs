@@ -314,7 +314,7 @@ fn layouts() -> Vec<String> {
                 .map(|outcome| RequestOutcome { request_id: RequestId(8), answer: outcome.into() }.to_word()),
         ),
         words(&statistics.ready_line(writer, batch, 3, heartbeat.to_words())),
-        words(&control::acknowledgement_words(batch, 3)),
+        words(&control::acknowledgement_words(batch, CutNumber(5), 3)),
         format!("{:?}", entry.bytes()),
         words(&[Digest::term(&[1, 2, 3])]),
         words(&message::encode(&(300u32, "text", Some(1.5)))),

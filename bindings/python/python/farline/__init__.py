@@ -40,6 +40,7 @@ from .errors import (
     TimedOutError,
     TooLargeError,
     UnknownError,
+    WentBackError,
 )
 
 __all__ = [
@@ -49,5 +50,6 @@ __all__ = [
     "LostError", "NoSuchTableError", "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError",
     "PendingRead", "PendingReads", "PendingUpdates", "Receipt", "Restored", "Snapshot", "SnapshotTooOldError",
     "Status", "StoppingError", "Table", "TableExistsError", "TimedOutError", "TooLargeError", "Transaction",
-    "UnknownError", "Update", "UpdateId", "Verification", "View", "__version__", "communities", "restore",
+    "UnknownError", "Update", "UpdateId", "Verification", "View", "WentBackError", "__version__",
+    "communities", "restore",
 ]  # fmt: skip

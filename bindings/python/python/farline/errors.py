@@ -48,6 +48,17 @@ class StoppingError(Error):
     """The change did not happen, because `farline stop` is saving the tables in order to end the nodes."""
 
 
+class WentBackError(Error):
+    """The cluster has been started anew or repaired. Connect anew, and open the tables again.
+
+    Unless `lost` is true, it has every change that this client has read, or has had acknowledged.
+    """
+
+    def __init__(self, message: str, lost: bool = True) -> None:
+        super().__init__(message)
+        self.lost = lost
+
+
 class PausedError(Error):
     """The process was stopped while it had the update, which did not happen in time.
 

@@ -43,8 +43,8 @@ fn a_client_and_its_handles_from_before_a_repair_are_refused_and_change_nothing(
     repair(&lab);
 
     assert!(old.drop_table(&table).unwrap_err().to_string().contains("repaired"));
-    assert!(matches!(old.update(set.clone()), Err(Error::Connect { .. })));
-    assert!(matches!(old.read(&table, &[0]), Err(Error::Connect { .. })));
+    assert!(matches!(old.update(set.clone()), Err(Error::WentBack { lost: true })));
+    assert!(matches!(old.read(&table, &[0]), Err(Error::WentBack { lost: true })));
 
     let mut client = lab.client();
     let reopened = client.open_table("t").unwrap();

@@ -1,5 +1,6 @@
 //! `farline stop` loses no acknowledged update, and one that does not get as far as a checkpoint ends no node.
 
+use std::fs;
 use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
@@ -8,6 +9,7 @@ use std::time::{Duration, Instant};
 use farline::rpc::Rpc;
 use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
 use farline_admin::KEEP;
+use farline_admin::local::{LocalCluster, Plan};
 use farline_config::SECRET_FILE_VARIABLE;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::StateId;
@@ -16,7 +18,9 @@ use farline_protocol::timing::STOP_LEASE;
 use farline_protocol::wire::message::Command;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
-use crate::common::{Sandbox, calm_map, fail, json, run_again, signal, stop, succeed, this_test, wait_until};
+use crate::common::{
+    FARLINE, Sandbox, calm_map, fail, json, run_again, signal, stop, succeed, this_test, wait_until,
+};
 use crate::etcd_server::EtcdServer;
 use crate::lab::{Lab, create_tables};
 
@@ -96,6 +100,39 @@ fn every_acknowledged_update_comes_back_and_no_refused_one() {
     let lab = Lab::new(5);
     let expected = counts_after(&lab.name(), || assert_eq!(json(&mut lab.farline("stop"))["ended"], 5));
     assert_comes_back(&lab, &expected);
+}
+
+#[test]
+fn a_client_that_outlives_a_stop_is_told_so_and_whether_it_has_lost_anything() {
+    let lab = Lab::new(3);
+    let [mut idle, mut writer, mut reader] = [(); 3].map(|()| lab.client());
+    let table = idle.create_table("t", &Schema::new().plain("a", Type::U64), 4).unwrap();
+    let (field, earlier) = (table.field::<u64>("a").unwrap(), json(&mut lab.farline("checkpoint")));
+    let mut update = Update::new();
+    update.set(0, field, 7);
+    assert_eq!(writer.update(update.clone()).unwrap(), Outcome::Committed);
+    reader.read(&table, &[0]).unwrap();
+    idle.read(&table, &[1]).unwrap();
+    let mut last = lab.client();
+    last.read(&table, &[0]).unwrap();
+    succeed(&mut lab.farline("stop"));
+
+    // `up` would make a new secret.
+    let plan = Plan { nodes: 3, ..Plan::default() };
+    let mut nodes = LocalCluster::attach(FARLINE.as_ref(), lab.name().as_ref(), plan).unwrap();
+    (0..3).for_each(|node| fs::rename(lab.disk(node), lab.disk(node + 3)).unwrap());
+    (0..3).for_each(|_| _ = nodes.add_node().unwrap());
+    nodes.wait_until_serving().unwrap();
+    succeed(&mut lab.farline("restore"));
+    let result = last.update(update);
+    assert!(matches!(result, Err(Error::WentBack { lost: false })), "{result:?}");
+    assert!(matches!(last.tables(), Err(Error::WentBack { lost: false })));
+
+    succeed(&mut lab.farline(&format!("restore --force --checkpoint {}", earlier["name"].as_str().unwrap())));
+    for (client, has_lost) in [(&mut idle, false), (&mut writer, true), (&mut reader, true)] {
+        let result = client.read(&table, &[0]);
+        assert!(matches!(result, Err(Error::WentBack { lost }) if lost == has_lost), "{result:?}");
+    }
 }
 
 #[test]

@@ -56,6 +56,20 @@ impl Collector for Scrape {
         ] {
             single(encoder, name, help, ConstGauge::new(value as i64))?;
         }
+        if let Some(disk) = &report.disk {
+            single(
+                encoder,
+                "redo_bytes",
+                "What its redo log takes on disk.",
+                ConstGauge::new(disk.bytes as i64),
+            )?;
+            let help = "Whether its disk is behind, damaged or too small.";
+            single(encoder, "disk_troubled", help, ConstGauge::new(i64::from(disk.trouble.is_some())))?;
+        }
+        if let Some(durability) = &report.durability {
+            let help = "The age of the first change that is not durable.";
+            single(encoder, "durable_behind_seconds", help, ConstGauge::new(durability.behind_seconds))?;
+        }
         for (name, help, value) in [
             ("lines_read", "Lines that its agent fetched for READs.", report.lines_read),
             ("wire_bytes", "Bytes that its agent received and sent.", report.wire_bytes),

@@ -65,11 +65,22 @@ fn respond(published: &Published, etcd: Option<EtcdHealth>, path: &str) -> Respo
             body: exposition::render(report.as_ref(), etcd, ailment.is_none()),
         },
         ("/health", None) => {
-            Response::text("200 OK", &trouble.map_or("serving".into(), |it| format!("serving, but {it}")))
+            let troubles = trouble.into_iter().chain(redo_trouble(&report));
+            let text = troubles.reduce(|one, other| format!("{one}, and {other}"));
+            Response::text("200 OK", &text.map_or("serving".into(), |it| format!("serving, but {it}")))
         }
         ("/health", Some(ailment)) => Response::text("503 Service Unavailable", &ailment),
         _ => Response::text("404 Not Found", "there are /metrics and /health"),
     }
+}
+
+/// No update waits for a disk, and a node that is restarted for its disk's sake would only lose its memory too.
+fn redo_trouble(Report { disk, durability, .. }: &Report) -> Option<String> {
+    let own =
+        disk.as_ref().and_then(|it| it.trouble.as_ref()).map(|it| format!("its disk needs looking at: {it}"));
+    own.or_else(|| {
+        Some(format!("changes are not becoming durable: {}", durability.as_ref()?.holdup.as_ref()?))
+    })
 }
 
 fn ailment(age: Duration, Report { activity, .. }: &Report) -> Option<String> {

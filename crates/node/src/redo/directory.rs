@@ -15,6 +15,8 @@ pub struct RedoDirectory {
     handle: File,
     /// The file that was last made or added to. Its sync must be by the same handle, to be sure of hearing of a failure.
     written: Option<(String, File)>,
+    /// How long that file should be.
+    written_bytes: u64,
     read: Option<(String, File)>,
 }
 
@@ -23,7 +25,7 @@ impl RedoDirectory {
     pub fn open(path: &Path) -> Result<RedoDirectory> {
         let handle = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
         let handle = handle.with_context(|| format!("cannot open {}", path.display()))?.into();
-        Ok(RedoDirectory { handle, written: None, read: None })
+        Ok(RedoDirectory { handle, written: None, written_bytes: 0, read: None })
     }
 
     /// P1: makes one if need be, and keeps every other node out of it until this process ends. The node has done that
@@ -45,7 +47,7 @@ impl RedoDirectory {
         Ok(directory)
     }
 
-    fn open_file(&self, name: &str, flags: OFlags) -> io::Result<(String, File)> {
+    pub(super) fn open_file(&self, name: &str, flags: OFlags) -> io::Result<(String, File)> {
         let file =
             openat(&self.handle, name, flags | OFlags::CLOEXEC | OFlags::NOFOLLOW, Mode::RUSR | Mode::WUSR)?;
         Ok((name.to_owned(), file.into()))
@@ -53,7 +55,14 @@ impl RedoDirectory {
 
     fn for_writing(&mut self, name: &str) -> io::Result<&mut File> {
         let kept = self.written.take().filter(|(open, _)| open == name);
-        let opened = kept.map_or_else(|| self.open_file(name, OFlags::WRONLY | OFlags::APPEND), Ok)?;
+        let opened = match kept {
+            Some(kept) => kept,
+            None => {
+                let opened = self.open_file(name, OFlags::WRONLY | OFlags::APPEND)?;
+                self.written_bytes = opened.1.metadata()?.len();
+                opened
+            }
+        };
         Ok(&mut self.written.insert(opened).1)
     }
 
@@ -82,13 +91,16 @@ impl Files for RedoDirectory {
 
     fn create(&mut self, name: &str) -> io::Result<()> {
         self.close(name);
+        (self.written, self.written_bytes) = (None, 0);
         self.written =
             Some(self.open_file(name, OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE | OFlags::TRUNC)?);
         Ok(())
     }
 
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.for_writing(name)?.write_all(bytes)
+        self.for_writing(name)?.write_all(bytes)?;
+        self.written_bytes += bytes.len() as u64;
+        Ok(())
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
@@ -96,8 +108,11 @@ impl Files for RedoDirectory {
         file.sync_data()?;
         // The tables need the memory, and the log is not read for a day.
         let _only_a_hint = fadvise(&file, 0, None, Advice::DontNeed);
-        if file.metadata()?.nlink() == 0 {
+        let found = file.metadata()?;
+        if found.nlink() == 0 {
             return Err(io::Error::new(ErrorKind::NotFound, format!("something has deleted {name}")));
+        } else if found.len() != self.written_bytes {
+            return Err(io::Error::other(format!("something has changed the length of {name}")));
         }
         Ok(())
     }
@@ -105,20 +120,7 @@ impl Files for RedoDirectory {
     fn read_at(&mut self, name: &str, offset: u64, bytes: &mut [u8]) -> io::Result<usize> {
         let kept = self.read.take().filter(|(open, _)| open == name && offset > 0);
         let opened = kept.map_or_else(|| self.open_file(name, OFlags::RDONLY), Ok)?;
-        let (file, mut count) = (&self.read.insert(opened).1, 0);
-        if offset == 0 {
-            // After a failed sync, the cache may have what the disk has not.
-            let _only_a_hint = fadvise(file, 0, None, Advice::DontNeed);
-        }
-        while count < bytes.len() {
-            match file.read_at(&mut bytes[count..], offset + count as u64) {
-                Ok(0) => break,
-                Ok(more) => count += more,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(count)
+        read_at(&self.read.insert(opened).1, offset, bytes)
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
@@ -134,4 +136,25 @@ impl Files for RedoDirectory {
     fn sync_directory(&mut self) -> io::Result<()> {
         self.handle.sync_all()
     }
+
+    fn free_bytes(&mut self) -> Option<u64> {
+        rustix::fs::fstatvfs(&self.handle).ok().map(|it| it.f_bavail.saturating_mul(it.f_frsize))
+    }
+}
+
+pub(super) fn read_at(file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<usize> {
+    if offset == 0 {
+        // After a failed sync, the cache may have what the disk has not.
+        let _only_a_hint = fadvise(file, 0, None, Advice::DontNeed);
+    }
+    let mut count = 0;
+    while count < bytes.len() {
+        match file.read_at(&mut bytes[count..], offset + count as u64) {
+            Ok(0) => break,
+            Ok(more) => count += more,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(count)
 }

@@ -1,8 +1,10 @@
 //! The thread that writes the redo log. It may wait for its disk for any time, and the node never waits for it.
 
 mod directory;
+mod held;
 
 pub use directory::RedoDirectory;
+pub use held::HeldFiles;
 
 use anyhow::{Context, Result};
 use farline_protocol::redo::{Feed, Parcel, Report, Writer};

@@ -4,7 +4,7 @@ use super::done::DoneQueue;
 use super::operation::{Counters, Failure};
 use crate::Time;
 use crate::map::Map;
-use crate::model::ids::MemberIndex;
+use crate::model::ids::{CutNumber, MemberIndex};
 use crate::model::rescued::Rescued;
 use crate::model::stages::StageTimes;
 use crate::model::table::Place;
@@ -28,6 +28,7 @@ pub mod purpose {
     pub const REQUEST_ID: u8 = 8;
     pub const COMPLAINT: u8 = 9;
     pub const HIDDEN_PAUSE: u8 = 10;
+    pub const PARTING: u8 = 11;
     pub const CLOCK: u8 = 12;
     pub const NAMES: u8 = 13;
     pub const VIGIL: u8 = 14;
@@ -116,9 +117,16 @@ pub struct Shared {
     pub obstacle: Option<String>,
     /// The names that complete the descriptions which come.
     pub rescued: Rescued,
+    /// P15: no later cut has changed anything that this client has read, or has been told of.
+    pub seen: CutNumber,
 }
 
 impl Shared {
+    #[inline]
+    pub fn see(&mut self, cut: CutNumber) {
+        self.seen = self.seen.max(cut);
+    }
+
     /// Something has waited for members `since` then.
     pub fn note_wait(&mut self, since: Time) {
         self.is_view_stale |= self.now > since + VIEW_STALE_AFTER;

@@ -15,6 +15,7 @@ mod lateness;
 mod names;
 mod operation;
 mod own_node;
+mod parting;
 mod pauses;
 mod read;
 mod rpcs;
@@ -39,7 +40,7 @@ use crate::model::table::Place;
 use crate::model::update::Step;
 use crate::timing::EXPIRY_INTERVAL;
 use crate::wire::forwarding::Errand;
-use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, REPAIRED, Request, Response};
+use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Request, Response, WENT_BACK};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
 use context::{Shared, View, purpose};
@@ -73,7 +74,7 @@ pub struct ClientEngine {
     /// Whether it stays in the history of its view.
     is_bound: bool,
     /// Whether the cluster has left that for another. Nothing is sent from then on.
-    is_left_behind: bool,
+    parting: parting::Parting,
 }
 
 impl ClientEngine {
@@ -95,6 +96,7 @@ impl ClientEngine {
                 trouble: String::new(),
                 obstacle: None,
                 rescued: Default::default(),
+                seen: Default::default(),
             },
             machine: None,
             view: None,
@@ -111,7 +113,7 @@ impl ClientEngine {
             resends_after_pause: false,
             excused: Time::ZERO,
             is_bound: false,
-            is_left_behind: false,
+            parting: Default::default(),
         }
     }
 
@@ -153,11 +155,13 @@ impl ClientEngine {
     /// Tells the engine which cluster the configuration store names. It takes its first view from no other.
     pub fn expect_cluster(&mut self, cluster: u64) {
         self.rpcs.first_contact.expect(cluster);
+        self.parting.successor =
+            Some(cluster).filter(|&it| self.is_bound && self.rpcs.first_contact.is_foreign(it));
     }
 
     /// Lets an engine that has neither read nor written take its view from another cluster than it has so far.
     pub fn forget_cluster(&mut self) {
-        self.view = None;
+        (self.view, self.shared.seen) = (None, Default::default());
         self.shared.obstacle = None;
         self.rpcs.first_contact = Default::default();
         self.writer.hidden_pauses = Default::default();
@@ -165,10 +169,16 @@ impl ClientEngine {
         self.rpcs.restart();
     }
 
-    /// Has it stay in the history of its view, whose tables the caller is about to name. After a repair the same ids may be
-    /// others'. So all operations then end, and all later ones are [denied](Failure::Denied).
+    /// Has it stay in the history of its view, whose tables the caller is about to name. In another history the same
+    /// ids may be others'. So all operations then end, and all later ones fail as [`Failure::WentBack`].
     pub fn keep_to_history(&mut self) {
         self.is_bound = true;
+    }
+
+    /// P15: once the cluster has gone on in another history, whether that may lack anything that this client has seen.
+    #[inline]
+    pub fn went_back(&self) -> Option<bool> {
+        self.parting.has_lost(self.shared.seen, self.view.as_ref())
     }
 
     /// Whether it has asked for the view in vain for a while. The nodes that did answer may have been left behind.
@@ -337,7 +347,7 @@ impl ClientEngine {
 
     #[inline]
     fn denial(&self) -> Option<Failure> {
-        self.is_left_behind.then(|| Failure::Denied(REPAIRED.into()))
+        self.went_back().map(|lost| Failure::WentBack { lost })
     }
 
     /// Asks one node until it takes the RPC, or with no address the sequencer, until it answers.
@@ -379,6 +389,9 @@ impl ClientEngine {
         let label = tags::label(tag);
         if label.purpose == purpose::COMPLAINT {
             return;
+        }
+        if label.purpose == purpose::PARTING {
+            return self.parting.on_response(&mut self.shared, result);
         }
         let result = self.rpcs.note_result(&mut self.shared, label, result);
         if label.purpose == purpose::HIDDEN_PAUSE {
@@ -447,7 +460,10 @@ impl ClientEngine {
         if let Some(metadata) = self.rpcs.take_learnt() {
             self.adopt(metadata, outbox);
         }
-        if self.is_left_behind {
+        if let Some(failure) = self.denial() {
+            self.rpcs.end_questions(&mut self.shared, &failure);
+            self.shared.trouble = WENT_BACK.into();
+            self.expire(Time::MAX);
             return Time::MAX;
         }
         match self.writer.hidden_pauses.find(now).filter(|_| !self.resends_after_pause) {
@@ -494,6 +510,7 @@ impl ClientEngine {
         let has_work = !(self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle());
         if has_work {
             shared.is_due(self.next_expiry);
+            self.view.iter().for_each(|view| self.parting.ask(shared, view, self.rpcs.addresses(), outbox));
         }
         self.writer.reservations.drop_due();
         self.writer.count_stages(&mut self.census);
@@ -547,9 +564,9 @@ impl ClientEngine {
         }
         let is_other_history = old.is_some_and(|old| old.map.history != metadata.map.history);
         if is_other_history && self.is_bound {
-            (self.is_left_behind, self.shared.trouble) = (true, REPAIRED.into());
-            return self.expire(Time::MAX);
+            return self.parting.note_other_history();
         }
+        self.shared.see(metadata.last_table_change);
         self.rpcs.first_contact.expect(metadata.map.cluster);
         self.rpcs.first_contact.is_over = true;
         self.rpcs.crowd.iter_mut().for_each(|crowd| crowd.leave(old, self.shared.now));

@@ -49,6 +49,11 @@ pub enum Failure {
     SnapshotTooOld,
     /// A node will not talk to this client.
     Denied(String),
+    /// P15: the cluster has gone on in another history.
+    WentBack {
+        /// Whether that may lack anything that this client has seen.
+        lost: bool,
+    },
 }
 
 /// An operation that is over.

@@ -127,6 +127,9 @@ pub struct Rpcs {
     /// The RPCs for a first view that are under way, each to a different node.
     first_describes: Vec<(u32, SocketAddr)>,
     pub first_contact: FirstContact,
+    /// The last other cluster whose node has answered, and whether that has happened since it was last told the addresses.
+    stranger: Option<u64>,
+    has_met_stranger: bool,
     /// The other clients of its machine, if it knows of them.
     pub crowd: Option<Crowd>,
     learnt: Option<ClientMetadata>,
@@ -194,7 +197,7 @@ impl Rpcs {
     }
 
     fn set_addresses(&mut self, addresses: Vec<SocketAddr>, stays: impl Fn(usize) -> bool) {
-        self.asked_in_vain = Duration::ZERO;
+        (self.asked_in_vain, self.has_met_stranger) = (Duration::ZERO, false);
         self.untold_since = None;
         if !addresses.is_empty() {
             let is_kept = |index: usize| self.addresses.get(index) == addresses.get(index) && stays(index);
@@ -217,8 +220,12 @@ impl Rpcs {
         is_long.then_some(&self.addresses)
     }
 
+    pub fn addresses(&self) -> &[SocketAddr] {
+        &self.addresses
+    }
+
     pub fn is_lost(&self) -> bool {
-        self.asked_in_vain >= ASKING_IN_VAIN_MAX
+        self.asked_in_vain >= ASKING_IN_VAIN_MAX || self.has_met_stranger
     }
 
     pub fn submit(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, request: &Request) {
@@ -301,7 +308,13 @@ impl Rpcs {
         };
         let held = index.and_then(|index| self.pending[index].held.take());
         let mut response = decode(result);
-        if matches!(&response, Ok(Response::Described(it)) if self.first_contact.is_foreign(it.map.cluster)) {
+        if let Ok(Response::Described(it)) = &response
+            && self.first_contact.is_foreign(it.map.cluster)
+        {
+            // P15: it may have taken the place of this client's, which only the configuration store can say.
+            if self.stranger.replace(it.map.cluster) != Some(it.map.cluster) {
+                self.has_met_stranger = true;
+            }
             response = if self.first_contact.is_over {
                 // Asking for the view in vain is what sends a client to the configuration store.
                 shared.is_view_stale = true;
@@ -383,6 +396,14 @@ impl Rpcs {
             .iter_mut()
             .filter(|pending| pending.node.is_none())
             .for_each(|pending| pending.serial = None);
+    }
+
+    /// P15: ends the questions. Whether an order has been carried out is unknown, so those are left to expire.
+    pub fn end_questions(&mut self, shared: &mut Shared, failure: &Failure) {
+        let is_order = |it: &PendingRpc| it.fence.is_some() || it.node.is_some();
+        for pending in self.pending.extract_if(.., |it| !is_order(it)) {
+            shared.done.push_back(Done::Asked(pending.token, Err(failure.clone())));
+        }
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {

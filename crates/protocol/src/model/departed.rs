@@ -67,6 +67,7 @@ impl Departed {
             outcomes_taken: 0,
             outcomes: unpack(outcomes).into(),
             rulings: rulings.clone(),
+            ..SessionOutcome::default()
         })
     }
 

@@ -1,6 +1,7 @@
 //! How far the disks have come, for operators. Nothing in the protocol depends on it.
 
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use std::net::SocketAddr;
 
 /// What the sequencer knows of the redo log.
@@ -18,6 +19,15 @@ pub struct Durability {
     pub troubled_disks: Vec<TroubledDisk>,
 }
 
+/// What a node says of its own disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskState {
+    /// What the redo log takes there.
+    pub bytes: u64,
+    /// Why it is behind, damaged or too small, if it is.
+    pub trouble: Option<String>,
+}
+
 /// A member's disk that needs looking at.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TroubledDisk {
@@ -27,4 +37,10 @@ pub struct TroubledDisk {
     pub machine: String,
     /// What is wrong.
     pub reason: String,
+}
+
+impl fmt::Display for TroubledDisk {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the disk of {} on {}: {}", self.address, self.machine, self.reason)
+    }
 }

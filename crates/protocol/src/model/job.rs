@@ -4,6 +4,7 @@
 
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, JobId, NodeId, ShardId, TableId};
+use crate::model::reach::Origin;
 use crate::model::table::TableSpec;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -66,6 +67,12 @@ impl StateId {
     /// Whether this is a state of the cluster that has that number, or that history.
     pub fn is_of_cluster(self, number: u64) -> bool {
         (self.history ^ number).trailing_zeros() >= CLUSTER_BITS
+    }
+
+    /// Whether it is of that history too. A cluster that has changed its tables very often before a restore is not recognised.
+    pub(crate) fn is_of(self, Origin { cluster, history }: Origin) -> bool {
+        self.is_of_cluster(cluster)
+            && (self.history ^ StateId::history_of(cluster, history, 0)) >> CLUSTER_BITS < 1 << 12
     }
 
     /// Whether it can have come no later than another state of its cluster. An epoch that makes no cuts may have several

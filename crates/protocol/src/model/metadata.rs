@@ -229,6 +229,8 @@ pub struct Metadata {
     pub last_change: CutNumber,
     /// How many times tables have been created, dropped, grown or renamed.
     pub table_changes: u64,
+    /// The cut in which that has last happened.
+    pub last_table_change: CutNumber,
     /// The id of the next table.
     pub next_table: TableId,
     /// The writers.
@@ -267,6 +269,7 @@ impl Metadata {
             tables: BTreeMap::new(),
             last_change: CutNumber(0),
             table_changes: 0,
+            last_table_change: CutNumber(0),
             // So that a table opened on one cluster is not taken for a table of another.
             next_table: TableId(FIRST_TABLE.0 + (cluster >> 34) as u32),
             sessions: BTreeMap::new(),
@@ -403,6 +406,7 @@ impl Metadata {
         if matches!(event, Event::Scan(ScanCommand { save: true, .. }) | Event::Restored(..)) {
             self.saved_shard_bytes = self.saved_shard_bytes.max(self.shard_bytes());
         }
+        let table_changes = self.table_changes;
         match event {
             &Event::Join(writer_id, incarnation) => {
                 let before = self.sessions.insert(writer_id, (incarnation, SessionOutcome::default()));
@@ -480,6 +484,9 @@ impl Metadata {
             }
             Event::Stop(stop) => self.stop = *stop,
             Event::Ordered(order) => self.orders.insert(self.cut.next(), *order),
+        }
+        if self.table_changes > table_changes {
+            self.last_table_change = self.cut.next();
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What has become of a writer's updates.
 
 use crate::model::bounded::{FETCHES_MAX, Ruling, UNTAKEN_RULING_BYTES_MAX};
-use crate::model::ids::{BatchNumber, RequestId};
+use crate::model::ids::{BatchNumber, CutNumber, RequestId};
 use crate::model::update::Outcome;
 use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,8 @@ pub struct SessionOutcome {
     pub outcomes: VecDeque<RequestOutcome>,
     /// B6: the rulings on its batches that it may have yet to report, oldest first.
     pub rulings: Vec<Ruling>,
+    /// P15: none of that has changed a record after this cut. It is set only as the writer is told.
+    pub last_change: CutNumber,
 }
 
 impl SessionOutcome {

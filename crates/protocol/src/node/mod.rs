@@ -39,14 +39,15 @@ pub use sequencer::would_take_restore;
 use crate::Time;
 use crate::map::{Configuration, Map, Member, Opened};
 use crate::model::activity::{Activity, Totals};
-use crate::model::durability::Durability;
+use crate::model::durability::{DiskState, Durability};
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::{DISCARDED, Present, Progress, RESTORING};
 use crate::model::metadata::Metadata;
 use crate::model::stop::STOPPING;
 use crate::redo::Feed;
 use crate::wire::message::{
-    self, BOOTSTRAPPED_ANEW, Command, REPAIRED, Rejection, Request, Response, SHARDS_ARE_CLOSED,
+    self, BOOTSTRAPPED_ANEW, Command, MAP_IS_CHANGING, REPAIRED, Rejection, Request, Response,
+    SHARDS_ARE_CLOSED,
 };
 use crate::wire::passing::CALLS_PER_BUNDLE;
 use crate::wire::tags;
@@ -283,6 +284,12 @@ impl Node {
         self.reconfig.durability(&self.shared, &mut self.replica)
     }
 
+    /// How its own disk stands, if it keeps a redo log.
+    pub fn disk(&self) -> Option<DiskState> {
+        let feed = self.shared.feed.as_ref()?;
+        Some(DiskState { bytes: feed.disk_bytes(), trouble: feed.trouble(self.shared.now) })
+    }
+
     /// Takes a call from a client or another node. [`drive`](Self::drive) must follow.
     pub fn rpc(&mut self, rpc: RpcId, words: &[u64]) {
         match message::decode(words) {
@@ -441,6 +448,14 @@ impl Node {
                 map.into_iter().for_each(|map| self.reconfig.receipts.take(map, &receipt));
                 Response::Done
             }
+            Request::AwaitDurable(..) if replica.sequencer().is_none() => {
+                Response::NotNow(MAP_IS_CHANGING.into())
+            }
+            Request::AwaitDurable(origin, cut) => {
+                self.reconfig.receipts.waiters.add(shared.now, rpc, origin, cut);
+                return Ok(None);
+            }
+            Request::Kept(origin) => durability::tell_kept(shared, replica, origin),
             Request::Unreachable(members) => {
                 self.reconfig.complained_of(shared, members);
                 Response::Done

@@ -30,4 +30,9 @@ pub trait Files {
 
     /// Makes the names last, as `create`, `rename` and `remove` have left them.
     fn sync_directory(&mut self) -> io::Result<()>;
+
+    /// How much more the files could take, if that is known.
+    fn free_bytes(&mut self) -> Option<u64> {
+        None
+    }
 }

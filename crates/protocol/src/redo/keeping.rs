@@ -20,7 +20,7 @@ pub fn needed(ledger: &Ledger, keep: Option<Keep>) -> Vec<RangeInclusive<u64>> {
                 None => Some(last_of(chain)),
             };
             files.extend(last.map(|cut| chain.files_up_to(cut)));
-            newer.extend(reach);
+            newer.extend(reach.filter(|_| ledger.counts(chain)));
         }
     }
     files

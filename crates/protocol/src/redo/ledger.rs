@@ -60,6 +60,9 @@ pub struct Ledger {
     expected: Option<Heading>,
     /// That of the next mark.
     pub spot: Spot,
+    /// The first file of a run that has yet to have a base of every shard. Nobody is told of its chains, so they can go at
+    /// once if it fails. Otherwise the tries of a disk that is full would keep all the room that comes free.
+    trial: Option<u64>,
 }
 
 impl Ledger {
@@ -68,13 +71,28 @@ impl Ledger {
         self.chains.values().map(Vec::as_slice)
     }
 
+    /// Whether a chain is not on trial.
+    pub fn counts(&self, chain: &Chain) -> bool {
+        self.trial.is_none_or(|first| chain.start.0 < first)
+    }
+
+    /// Forgets the chains that are on trial, and puts those on trial that begin in the `next` file or later.
+    pub fn fail_trial(&mut self, next: Option<u64>) {
+        let Some(first) = std::mem::replace(&mut self.trial, next) else { return };
+        self.chains.values_mut().for_each(|chains| chains.retain(|chain| chain.start.0 < first));
+    }
+
+    pub fn pass_trial(&mut self) {
+        self.trial = None;
+    }
+
     pub fn chains_of(&self, shard: ShardId) -> &[Chain] {
         self.chains.get(&shard).map_or(&[], Vec::as_slice)
     }
 
     /// What they reach of one origin, in rising order. Reaches that meet are given as one.
     pub fn reaches(&self, origin: Origin) -> Vec<Reach> {
-        let chains = self.shards().flatten().filter(|chain| chain.origin == origin);
+        let chains = self.shards().flatten().filter(|chain| chain.origin == origin && self.counts(chain));
         let mut reaches = Vec::from_iter(chains.filter_map(Chain::reach));
         reaches.sort_unstable();
         reaches.dedup_by(|next, kept| {

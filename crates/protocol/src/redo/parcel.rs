@@ -44,6 +44,21 @@ impl Default for Sizes {
     }
 }
 
+impl Sizes {
+    /// What a disk needs for so many bytes of tables: their bases, the log until those are renewed, and a second set of
+    /// bases beside the chains that a `durable` which is stuck still counts on.
+    pub fn disk_bytes_for(&self, table_bytes: u64) -> u64 {
+        let parts = [(table_bytes, 4), (self.renewal_bytes_min, 2), (self.file_bytes, 4)];
+        parts.into_iter().map(|(bytes, times)| bytes.saturating_mul(times)).fold(0, u64::saturating_add)
+    }
+
+    /// The defaults, with a queue that takes no more than this.
+    pub fn with_queue(queue_bytes: usize) -> Sizes {
+        let usual = Sizes::default();
+        Sizes { queue_bytes, window_bytes: usual.window_bytes.min(queue_bytes / 4), ..usual }
+    }
+}
+
 /// What a node sends to the writer of its disk.
 #[derive(Debug)]
 pub struct Parcel(pub(super) Contents);
@@ -69,6 +84,8 @@ pub struct Frames {
     pub(super) origin: Origin,
     pub(super) run: u64,
     pub(super) frames: Vec<Frame>,
+    /// Whether the run has had a base of every shard by the end of them.
+    pub(super) is_whole: bool,
 }
 
 /// How a disk stands.
@@ -80,6 +97,8 @@ pub struct Report {
     pub reaches: Vec<Reach>,
     /// What its files take.
     pub bytes: u64,
+    /// What they could take, if that is known.
+    pub room_bytes: Option<u64>,
     /// What is wrong with those, if anything is.
     pub damage: Option<String>,
     /// What its label says, once this process has synced that.

@@ -45,14 +45,14 @@ impl Queue {
     }
 
     /// Makes a parcel of the frames that are in none.
-    pub fn send(&mut self, now: Time, origin: Origin, run: u64) {
+    pub fn send(&mut self, now: Time, origin: Origin, run: u64, is_whole: bool) {
         let frames = std::mem::take(&mut self.frames);
         self.last_bytes = std::mem::take(&mut self.unsent_bytes);
         // The room that they have left counts too, or a disk that hangs could be owed any amount.
         let bytes = frames.iter().map(|it| it.bytes.capacity() + size_of_val(&it.marks[..])).sum();
         self.waiting.push_back((now, bytes));
         (self.waiting_bytes, self.sent) = (self.waiting_bytes + bytes, self.sent + 1);
-        self.parcels.push_back(Parcel(Contents::Frames(Frames { origin, run, frames })));
+        self.parcels.push_back(Parcel(Contents::Frames(Frames { origin, run, frames, is_whole })));
     }
 
     pub fn drop_unsent(&mut self) {

@@ -5,7 +5,7 @@
 use super::files::Files;
 use super::format::{self, Frame, Heading};
 use super::keeping::{self, Reprieve};
-use super::label::Labeller;
+use super::label::{LABEL, Labeller};
 use super::ledger::Ledger;
 use super::parcel::{Contents, Frames, Instructions, Parcel, Report, Sizes};
 use super::reader::{Flaw, Reader};
@@ -23,6 +23,10 @@ use std::time::Duration;
 const REREAD_REST: Duration = Duration::from_millis(20);
 /// How long it waits before it tries again to list or to delete.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// An inspection is followed by so long a rest for each file. With few files, one therefore follows every sync.
+const INSPECTION_REST: Duration = Duration::from_micros(500);
+/// How often a writer that has nothing to write makes one.
+const IDLE_INSPECTION_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct File {
@@ -61,6 +65,8 @@ pub struct Writer {
     failure: Option<(u64, String)>,
     /// Why it could not list or delete.
     obstacle: Option<String>,
+    next_inspection: Time,
+    room_bytes: Option<u64>,
     /// When the last rereading began, the first file that it has yet to finish, and how far it has come in that.
     reread: (Option<Time>, u64, Option<Reader>),
 }
@@ -84,6 +90,8 @@ impl Writer {
             parcels: 0,
             failure: None,
             obstacle: None,
+            next_inspection: Time::ZERO,
+            room_bytes: None,
             reread: (None, u64::MAX, None),
         }
     }
@@ -104,10 +112,10 @@ impl Writer {
         let label_at = self.labeller.step(now, files);
         let listed = self.list(files);
         self.write(files, &listed);
-        let tidied = listed.and_then(|()| self.tidy(files));
+        let tidied = listed.and_then(|()| self.inspect(now, files)).and_then(|()| self.tidy(files));
         self.obstacle =
             tidied.as_ref().err().map(|error| format!("its files cannot be listed or deleted: {error}"));
-        let reread_at = self.reread(now, files).min(label_at);
+        let reread_at = self.reread(now, files).min(label_at).min(now + IDLE_INSPECTION_INTERVAL);
         match tidied {
             _ if !self.queue.is_empty() => now,
             Ok(true) => now,
@@ -123,6 +131,7 @@ impl Writer {
             origin: self.origin,
             reaches: self.ledger.reaches(self.origin),
             bytes: self.files.values().map(|file| file.bytes).sum(),
+            room_bytes: self.room_bytes,
             damage: (self.labeller.trouble().map(str::to_owned))
                 .or_else(|| self.files.iter().find_map(flaw))
                 .or_else(|| self.obstacle.clone()),
@@ -154,10 +163,10 @@ impl Writer {
     /// Takes those of the waiting parcels that are of one run, under one sync if they fit in a file.
     fn write(&mut self, files: &mut dyn Files, listed: &io::Result<()>) {
         let Some(&Frames { origin, run, .. }) = self.queue.front() else { return };
-        let mut frames = Vec::new();
+        let (mut frames, mut is_whole) = (Vec::new(), false);
         while let Some(parcel) = self.queue.pop_front_if(|parcel| parcel.run == run) {
             frames.extend(parcel.frames);
-            self.parcels += 1;
+            (self.parcels, is_whole) = (self.parcels + 1, parcel.is_whole);
         }
         self.origin = origin;
         if self.failure.as_ref().is_some_and(|(failed, _)| *failed == run) {
@@ -169,6 +178,9 @@ impl Writer {
             Err(error) => Err(error.to_string()),
         }
         .unwrap_or_else(|error| self.give_up(run, format!("it cannot be written: {error}")));
+        if is_whole {
+            self.ledger.pass_trial();
+        }
     }
 
     fn append(&mut self, files: &mut dyn Files, first: Heading, mut frames: &mut [Frame]) -> io::Result<()> {
@@ -179,6 +191,9 @@ impl Writer {
             self.own_files.end += u64::from(is_new);
             let number = self.own_files.end - 1;
             let name = format::file_name(number);
+            if going_on.is_none() {
+                self.ledger.fail_trial(Some(number));
+            }
             if is_new {
                 self.ledger.begin_file(number, heading);
                 self.files.insert(number, File { bytes: 0, sound_bytes: 0, flaw: None });
@@ -213,7 +228,46 @@ impl Writer {
     /// P4: nothing more of a run is written once any of it may be missing. So a failed sync is never repeated.
     fn give_up(&mut self, run: u64, reason: String) {
         self.ledger.close();
+        self.ledger.fail_trial(None);
         (self.heading, self.failure) = (None, Some((run, reason)));
+    }
+
+    /// P4: finds the files that something else has deleted or cut short, before anybody is told what they reach.
+    fn inspect(&mut self, now: Time, files: &mut dyn Files) -> io::Result<()> {
+        if now < self.next_inspection {
+            return Ok(());
+        }
+        self.next_inspection = now + INSPECTION_REST * self.files.len() as u32;
+        let lengths = BTreeMap::from_iter(files.list()?);
+        if self.labeller.labelled().is_some() && lengths.get(LABEL).is_none_or(|&length| length == 0) {
+            self.labeller.renew();
+        }
+        let shortened = |(&number, file): (_, &File)| {
+            let length = lengths.get(&format::file_name(number)).copied();
+            (length.unwrap_or(0) < file.sound_bytes).then_some((number, length))
+        };
+        for (number, length) in Vec::from_iter(self.files.iter().filter_map(shortened)) {
+            let deleted = || io::Error::other("something has deleted it").into();
+            self.condemn(number, length.map_or_else(deleted, Flaw::Unsound));
+            if length.is_none() {
+                self.files.remove(&number);
+            }
+        }
+        let taken: u64 = self.files.values().map(|file| file.bytes).sum();
+        self.room_bytes = files.free_bytes().map(|free| (free + taken) >> 20 << 20);
+        Ok(())
+    }
+
+    /// Counts on a file no more.
+    fn condemn(&mut self, number: u64, flaw: Flaw) {
+        let reason = survey::describe(number, &flaw);
+        tracing::error!("in the redo log, {reason}");
+        self.files.entry(number).and_modify(|file| (file.sound_bytes, file.flaw) = (0, Some(flaw)));
+        self.reprieve.grant(self.files.keys().copied());
+        let has_ended_a_chain = self.ledger.lose(number) || number + 1 == self.own_files.end;
+        if let Some(Heading { run, .. }) = self.heading.filter(|_| has_ended_a_chain) {
+            self.give_up(run, reason);
+        }
     }
 
     /// Reads some of what it has inherited, or else deletes a file. Returns whether there may be more to do.
@@ -263,7 +317,7 @@ impl Writer {
             (*began, *first) = (Some(now), 0);
             self.labeller.renew();
         }
-        let Some((&number, file)) = self.files.range_mut(*first..).find(|(_, it)| it.sound_bytes > 0) else {
+        let Some((&number, file)) = self.files.range(*first..).find(|(_, it)| it.sound_bytes > 0) else {
             (*first, *reader) = (u64::MAX, None);
             return next_round.max(now + REREAD_REST);
         };
@@ -282,14 +336,8 @@ impl Writer {
             Ok(Some(it)) => (*first, *reader) = (number, Some(it)),
             Ok(None) => *first = number + 1,
             Err(flaw) => {
-                let reason = survey::describe(number, &flaw);
-                tracing::error!("in the redo log, {reason}");
-                (*first, file.sound_bytes, file.flaw) = (number + 1, 0, Some(flaw));
-                self.reprieve.grant(self.files.keys().copied());
-                let has_ended_a_chain = self.ledger.lose(number) || number + 1 == self.own_files.end;
-                if let Some(Heading { run, .. }) = self.heading.filter(|_| has_ended_a_chain) {
-                    self.give_up(run, reason);
-                }
+                *first = number + 1;
+                self.condemn(number, flaw);
             }
         }
         now + REREAD_REST

@@ -137,6 +137,7 @@ pub fn outcome_offset(writer_id: WriterId, number: u64) -> u64 {
 pub mod control {
     use super::{BatchNumber, Incarnation, LINE_BYTES, PLACES, WRITERS_MAX, WriterId};
     use crate::Time;
+    use crate::model::ids::CutNumber;
     use crate::model::limits::MEMBERS_MAX;
     use crate::model::slot::Ring;
 
@@ -206,20 +207,20 @@ pub mod control {
         RECIPIENTS + (8 * words * (writer_id.index() * PLACES + batch.index() % PLACES)) as u64
     }
 
-    /// For a writer: its last batch in a cut that this node knows to have closed, and on the sequencer
-    /// the outcomes issued to it.
+    /// For a writer: its last batch in a cut that this node knows to have closed, the last change up to that
+    /// cut (P15), and on the sequencer the outcomes issued to it.
     pub fn acknowledgement(writer_id: WriterId) -> u64 {
         ACKNOWLEDGEMENTS + LINE_BYTES * u64::from(writer_id.0)
     }
 
     /// On the sequencer, behind that: in how many microseconds a writer that awaits a turn may expect it.
     pub fn expected_wait(writer_id: WriterId) -> u64 {
-        acknowledgement(writer_id) + 16
+        acknowledgement(writer_id) + 24
     }
 
     /// For a writer, where members may lag: its last batch in a cut that this node knows to have settled.
     pub fn settled(writer_id: WriterId) -> u64 {
-        acknowledgement(writer_id) + 24
+        acknowledgement(writer_id) + 32
     }
 
     /// On the sequencer: this incarnation, once its locks are stale (R8), until a later one takes the word.
@@ -228,8 +229,12 @@ pub mod control {
     }
 
     /// What the sequencer writes at [`acknowledgement`].
-    pub fn acknowledgement_words(closed: BatchNumber, outcomes_issued: u64) -> [u64; 2] {
-        [closed.0, outcomes_issued]
+    pub fn acknowledgement_words(
+        closed: BatchNumber,
+        last_change: CutNumber,
+        outcomes_issued: u64,
+    ) -> [u64; 3] {
+        [closed.0, last_change.0, outcomes_issued]
     }
 }
 

@@ -2,13 +2,14 @@
 
 use crate::map::{COPIES, Difference, Floors, Inventory, Losses, Map, Member, Opened, Position, Predecessor};
 use crate::model::activity::Activity;
-use crate::model::durability::Durability;
+use crate::model::durability::{DiskState, Durability};
 use crate::model::history::History;
 use crate::model::ids::{
     CutNumber, Epoch, Incarnation, JobId, MemberIndex, NodeId, OrderId, ShardId, TableId, WriterId,
 };
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
+use crate::model::reach::Origin;
 use crate::model::receipt::Receipt;
 use crate::model::rescued::{Edition, Page, Rescued, SlotId};
 use crate::model::session_outcome::SessionOutcome;
@@ -36,6 +37,10 @@ pub(crate) const BOOTSTRAPPED_ANEW: &str = "the cluster has been founded anew si
 /// Why a client of one history gets nothing from the nodes of another.
 pub const REPAIRED: &str =
     "the cluster has been repaired since this client connected: connect anew, and open the tables again";
+/// Why the operations end that such a client has under way.
+pub const WENT_BACK: &str = "the cluster has been started anew or repaired since this client connected";
+/// Why `sync` cannot return.
+pub const NO_REDO_LOG: &str = "the cluster keeps no redo log, so only a checkpoint puts its records on disk";
 /// Why a salvage could vouch for no record, nor even for the list of tables.
 pub const LAST_CUT_IS_UNKNOWN: &str =
     "only nodes that trail are left, and they cannot tell which updates and tables they have missed";
@@ -201,6 +206,10 @@ pub enum Request {
     Changes(Vec<ShardId>, Option<BatchName>),
     /// From the sequencer of this cluster: give this receipt to the disk. An active member has it from a cut.
     Receipt(u64, Arc<Receipt>),
+    /// P9, to the sequencer: whether this cut is durable. If not, it waits a little for that.
+    AwaitDurable(Origin, CutNumber),
+    /// P15, from a client that has been left behind: how much of its history the node's cluster has kept.
+    Kept(Origin),
 }
 
 impl From<Call> for Request {
@@ -298,6 +307,8 @@ pub enum Command {
     DescribeWhole,
     /// As `Pin`, for these slots and this epoch alone, unless the answer says that their tables are pinned.
     PinSlots(Vec<SlotId>),
+    /// Nothing, but the answer names a cut that is no older than the question.
+    NameCut,
 }
 
 impl Command {
@@ -308,6 +319,7 @@ impl Command {
             self,
             Command::Describe
                 | Command::DescribeWhole
+                | Command::NameCut
                 | Command::Pin(_)
                 | Command::PinSlots(_)
                 | Command::Join { .. }
@@ -415,6 +427,12 @@ pub enum Response {
     Changes(Changes),
     /// The members of a branch that have applied a cut so far, the quickest first.
     Applied(Vec<MemberIndex>),
+    /// This cut has closed.
+    Closed(CutNumber),
+    /// The cut is not durable yet, since this is so.
+    NotDurable(String),
+    /// The node's cluster, and the last cut that it has kept of the history that was asked about, if it knows of any.
+    Kept(u64, Option<CutNumber>),
 }
 
 impl Response {
@@ -647,6 +665,8 @@ pub struct ClientMetadata {
     pub map: Arc<Map>,
     /// The tables, by rising id.
     pub tables: Vec<Arc<TableEntry>>,
+    /// The cut in which they have last changed.
+    pub last_table_change: CutNumber,
     /// The records among the map's losses that were saved.
     pub rescued: Rescued,
 }
@@ -662,7 +682,8 @@ impl ClientMetadata {
         let tables = metadata.tables.values().cloned().collect();
         let (version, rescued) =
             (((map.history, map.epoch), metadata.table_changes), metadata.rescued.clone());
-        ClientMetadata { version, map: Arc::clone(map), tables, rescued }
+        let last_table_change = metadata.last_table_change;
+        ClientMetadata { version, map: Arc::clone(map), tables, last_table_change, rescued }
     }
 
     /// Which records are lost.
@@ -717,6 +738,8 @@ pub struct Report {
     pub metrics: Option<SocketAddr>,
     /// If it is the sequencer, and any member keeps a redo log: how far the disks have come.
     pub durability: Option<Box<Durability>>,
+    /// Its own disk, if it keeps a redo log.
+    pub disk: Option<Box<DiskState>>,
     /// How it stands with its checkpoints.
     pub saving: Box<crate::model::job::Saving>,
     /// What the node itself says.

@@ -50,6 +50,7 @@ fn connect(
                     version: ((map.history, map.epoch), 0),
                     map,
                     tables: vec![],
+                    last_table_change: Default::default(),
                 }))
             });
             engine.on_response(Tag(header.tag), words.as_deref().map_err(Fault::clone));

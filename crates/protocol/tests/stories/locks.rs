@@ -40,7 +40,7 @@ impl Story {
                 vec![found]
             }
             Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => {
-                vec![self.ready, 0, self.ready]
+                vec![self.ready, 0, 0, self.ready]
             }
             Action::Write { items: &[offset, _, batch, ..], .. } if offset == control::ready(WRITER_ID) => {
                 self.ready = batch;

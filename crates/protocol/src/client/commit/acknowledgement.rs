@@ -16,7 +16,7 @@ use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::model::activity::Statistics;
 use crate::model::bounded::TAKEN_RULING_BYTES_MAX;
-use crate::model::ids::{BatchNumber, WriterId};
+use crate::model::ids::{BatchNumber, CutNumber, WriterId};
 use crate::model::limits::FORWARDED_MAX;
 use crate::model::session_outcome::RequestOutcome;
 use crate::model::stages::StageTimes;
@@ -131,11 +131,14 @@ impl Acknowledgements {
             self.occupancy.settle(BatchNumber(*settled));
             words = rest;
         }
+        if let (POLL | POLL_FOR_TURN | POLL_LOCAL, &[_, last_change, ..]) = (part, words) {
+            shared.see(CutNumber(last_change));
+        }
         match (part, words) {
-            (POLL, [closed, issued, outcomes @ ..]) => {
+            (POLL, [closed, _, issued, outcomes @ ..]) => {
                 self.take_poll(shared, queues, *closed, *issued, outcomes)
             }
-            (POLL_FOR_TURN, [closed, issued, expected_wait_us, outcomes @ ..]) => {
+            (POLL_FOR_TURN, [closed, _, issued, expected_wait_us, outcomes @ ..]) => {
                 // The length of a queue says nothing of how long the commits after it will take.
                 let usual_wait = self.usual_wait;
                 self.take_poll(shared, queues, *closed, *issued, outcomes);
@@ -146,7 +149,7 @@ impl Acknowledgements {
                     self.next_poll = if pause < PAUSE_MIN { shared.now } else { shared.now + pause };
                 }
             }
-            (POLL_LOCAL, &[closed]) => {
+            (POLL_LOCAL, &[closed, _]) => {
                 self.local_firsts += u64::from(closed > self.closed.0);
                 self.learn(shared.now, BatchNumber(closed), self.outcomes_issued);
                 self.polling_locally = false;
@@ -343,7 +346,7 @@ impl Acknowledgements {
             return;
         }
         self.polling = true;
-        let (part, words) = if is_for_turn { (POLL_FOR_TURN, 3) } else { (POLL, 2) };
+        let (part, words) = if is_for_turn { (POLL_FOR_TURN, 4) } else { (POLL, 3) };
         let mut request =
             outbox.request(sequencer, key, tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, part));
         self.ask_what_has_settled(&mut request, writer_id);
@@ -371,7 +374,7 @@ impl Acknowledgements {
             let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL_LOCAL);
             let mut request = outbox.request(local_node, key, tag);
             self.ask_what_has_settled(&mut request, writer_id);
-            request.read(CONTROL, 1, [control::acknowledgement(writer_id)]);
+            request.read(CONTROL, 2, [control::acknowledgement(writer_id)]);
         }
     }
 

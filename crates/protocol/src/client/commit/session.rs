@@ -147,6 +147,7 @@ impl Writer {
         let was_under_way =
             !self.locking.updates.is_empty() || !self.batches.is_empty() || !self.queues.forwarded.is_empty();
         shared.counters.evictions += u64::from(was_under_way);
+        session_outcome.iter().filter(|_| was_under_way).for_each(|it| shared.see(it.last_change));
         if session_outcome.is_none() && was_under_way {
             shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
         }

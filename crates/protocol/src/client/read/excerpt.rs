@@ -69,7 +69,7 @@ impl Excerpt {
     }
 
     /// Copies the records out of the `slots` that were fetched, to their `indexes` in the buffer. Each that is torn or later than
-    /// `floor` is `noted`, by its number among them, with its stamp unless it is torn.
+    /// `floor` is `noted`, by its number among them, with its stamp unless it is torn. Returns the highest stamp.
     pub fn unpack(
         &self,
         slots: &[u64],
@@ -77,7 +77,7 @@ impl Excerpt {
         buffer: &mut Buffer,
         floor: u64,
         mut note: impl FnMut(usize, Option<u64>),
-    ) {
+    ) -> u64 {
         // The commonest forms have loops of their own, since a copy of fixed length takes a fraction of the time.
         let all = (slots, indexes, buffer, floor, &mut note as &mut dyn FnMut(_, _));
         let fixed = |run: Run, record_words| Run { record_words, ..run };
@@ -94,13 +94,15 @@ impl Excerpt {
     }
 
     #[inline(always)]
-    fn unpack_by(&self, runs: &[Run], (slots, indexes, buffer, floor, note): Unpacking) {
+    fn unpack_by(&self, runs: &[Run], (slots, indexes, buffer, floor, note): Unpacking) -> u64 {
+        let mut highest = 0;
         let ((words, start_of), checks_stamps) = (buffer.room(), Rule::R3.holds());
         for (number, (slot, &index)) in slots.chunks_exact(self.words).zip(indexes).enumerate() {
             if let (2.., Some(&later)) = (runs.len(), indexes.get(number + PREFETCHED_AHEAD)) {
                 prefetch_all(&words[start_of(later)..][..runs[0].record_words + runs[1].record_words]);
             }
             let (stamp, mut agree, mut start) = (slot[STAMP_WORD], true, start_of(index));
+            highest = highest.max(stamp);
             for run in runs {
                 agree &= slot[run.stamp] == stamp;
                 let (into, from) =
@@ -115,6 +117,7 @@ impl Excerpt {
                 note(number, (agree || !checks_stamps).then_some(stamp));
             }
         }
+        highest
     }
 
     pub fn links(&self, fetched: &[u64]) -> Option<u64> {

@@ -137,7 +137,7 @@ impl Applier {
         }
         while let Some(old) = self.tail.applied.pop_front_if(|old| old.number <= settled) {
             if role.lagging_max > 0 {
-                self.tell_writers(role, &old, control::settled);
+                self.tell_writers(role, &old, control::settled, 1);
             }
         }
         true
@@ -146,19 +146,21 @@ impl Applier {
     /// R5: a cut is made only when the last has closed, so to hold the next is news of that for the writers beside this node.
     fn acknowledge_last_applied(&self, role: &Role) {
         if let Some(closed) = self.tail.applied.back().filter(|_| !self.tail.unapplied.is_empty()) {
-            self.tell_writers(role, closed, control::acknowledgement);
+            self.tell_writers(role, closed, control::acknowledgement, 2);
         }
     }
 
-    /// Writes each writer's last batch in a cut that has been applied here to its `word`. The sequencer does so itself, and sooner.
-    fn tell_writers(&self, role: &Role, cut: &Cut, word: fn(WriterId) -> u64) {
+    /// Writes each writer's last batch in a cut that has been applied here to its `word`, and with a `count` of two the last
+    /// change behind that. The sequencer does so itself, and sooner.
+    fn tell_writers(&self, role: &Role, cut: &Cut, word: fn(WriterId) -> u64, count: usize) {
         if role.me == role.map.sequencer() {
             return;
         }
         for &Advance { writer_id, batch, .. } in &cut.advances {
             if let Some((_, session_outcome)) = self.metadata.sessions.get(&writer_id) {
                 // The writer id may have gone to another, who by D8 has no batch yet.
-                self.control.store(word(writer_id), batch.min(session_outcome.last_batch).0);
+                let words = [batch.min(session_outcome.last_batch).0, self.metadata.last_change.0];
+                self.control.write_words(word(writer_id), &words[..count]);
             }
         }
     }

@@ -21,6 +21,8 @@ pub struct Issuer {
     is_last_in_force: bool,
     /// The first receipt in force whose cut is not yet `durable`.
     unpublished: Option<(ReceiptNumber, CutNumber)>,
+    /// Since when the last receipt's cut has not been covered.
+    uncovered_since: Option<Time>,
     next_look: Time,
     next_sending: Time,
 }
@@ -33,6 +35,7 @@ impl Issuer {
             is_issuing: false,
             is_last_in_force: false,
             unpublished: None,
+            uncovered_since: None,
             next_look: Time::ZERO,
             next_sending: Time::ZERO,
         }
@@ -41,6 +44,11 @@ impl Issuer {
     /// For how long the last receipt has been waiting to come into force.
     pub fn waited(&self, now: Time) -> Duration {
         self.last.filter(|_| !self.is_last_in_force).map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+
+    /// For how long the members' disks have lacked the last receipt's cut.
+    pub fn uncovered_for(&self, now: Time) -> Duration {
+        self.uncovered_since.map_or(Duration::ZERO, |since| now - since)
     }
 
     /// Whether to send the last receipt to all that lack it. The active members have it from its cut, and their disks
@@ -96,7 +104,9 @@ impl Issuer {
         let (coverage, old) = (survey.coverage(), last.map(|last| last.claim).unwrap_or_default());
         *wanted = coverage.latest_beginning().min(survey.closed).max(*wanted);
         // With nothing changed, the disks that had its cut may still be replaced one by one.
-        let is_outdated = old.cut.is_none_or(|cut| cut < changes.latest || !coverage.covers(cut));
+        let is_uncovered = old.cut.is_some_and(|cut| !coverage.covers(cut));
+        self.uncovered_since = is_uncovered.then(|| self.uncovered_since.unwrap_or(now));
+        let is_outdated = is_uncovered || old.cut.is_none_or(|cut| cut < changes.latest);
         let covered = is_outdated.then(|| coverage.highest(survey.closed)).flatten();
         let cut = covered.filter(|&cut| cut >= old.floor).max(old.cut);
         let floor = old.floor.max(cut.unwrap_or_default()).max(changes.aged.min(survey.closed));

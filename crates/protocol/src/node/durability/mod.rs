@@ -3,16 +3,22 @@
 //! Every node notes its `changes`, hands its disk the newest receipt, and says in its answers what that has synced.
 //! The sequencer makes a `survey` of those answers and finds their `coverage`, its `issuer` puts receipts in cuts, and
 //! its probes say which is in force. `troubles` has what an operator is told.
+//! `waiters` are the clients in `sync`, and `kept` answers those of an earlier cluster.
 
 mod changes;
 mod coverage;
 mod issuer;
+mod kept;
 mod survey;
 mod troubles;
+mod waiters;
+
+pub use kept::tell_kept;
 
 use crate::Time;
 use crate::map::Map;
 use crate::model::durability::Durability;
+use crate::model::ids::CutNumber;
 use crate::model::reach::{Keep, Origin};
 use crate::model::receipt::Receipt;
 use crate::node::context::{Shared, purpose};
@@ -20,13 +26,17 @@ use crate::node::detector::{Observed, Verdict};
 use crate::node::replica::Replica;
 use crate::timing::{DISK_LAG_MAX, FLOOR_LAG};
 use crate::wire::disks::{Span, Synced, Tidings};
-use crate::wire::message::{self, Request};
+use crate::wire::message::{
+    self, MAP_IS_CHANGING, NO_REDO_LOG, Rejection, Request, Response, why_no_updates,
+};
 use crate::wire::tags;
 use changes::Changes;
 use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
 use issuer::Issuer;
 use std::sync::Arc;
 use survey::Survey;
+use waiters::Waiters;
 
 /// What a node knows of the receipts of one cluster.
 #[derive(Debug, Default)]
@@ -38,6 +48,7 @@ pub struct Receipts {
     /// What it was last told, or has found as the sequencer. So `durable` does not begin again at each failover.
     tidings: Tidings,
     issuer: Option<Issuer>,
+    pub waiters: Waiters,
 }
 
 fn origin_of(map: &Map) -> Origin {
@@ -49,7 +60,7 @@ impl Receipts {
     fn follow(&mut self, map: &Map) {
         let origin = origin_of(map);
         if origin != self.origin {
-            *self = Receipts { origin, ..Receipts::default() };
+            *self = Receipts { origin, waiters: std::mem::take(&mut self.waiters), ..Receipts::default() };
         }
     }
 
@@ -115,6 +126,13 @@ impl Receipts {
         if let Some(closed) = closed {
             self.lead(shared.now, floor_lag, replica, &Survey { map: &map, nodes, closed }, outbox);
         }
+        let (mut waiters, now) = (std::mem::take(&mut self.waiters), shared.now);
+        waiters.answer(shared, (self.origin, self.tidings.durable), |cut| match closed {
+            Some(closed) => self.explain(now, &Survey { map: &map, nodes, closed }, cut),
+            None if map.makes_cuts() => Response::NotNow(MAP_IS_CHANGING.into()),
+            None => Response::NotNow(why_no_updates(&map)),
+        });
+        self.waiters = waiters;
         if let Some(feed) = &mut shared.feed {
             feed.want(self.tidings.wanted);
             let keep =
@@ -140,8 +158,15 @@ impl Receipts {
                 send(survey, last, outbox);
             }
         }
-        if tidings.durable >= Some(self.changes.latest) {
-            tidings.durable = tidings.durable.max(Some(survey.closed));
+        // P7: later cuts that have changed nothing are as safe as the receipt's, while the members' disks still have that.
+        let unchanged = replica.metadata().map(|it| it.cut.min(survey.closed));
+        let claimed = tidings.claim.and_then(|it| it.cut).filter(|&cut| Some(cut) <= tidings.durable);
+        if tidings.durable < unchanged
+            && claimed.is_some_and(|cut| {
+                cut >= self.changes.latest && (survey.coverage().covers(cut) || !Rule::P9.holds())
+            })
+        {
+            tidings.durable = unchanged;
         }
         tidings.wanted = tidings.wanted.max(self.changes.latest);
         let issue =
@@ -151,18 +176,36 @@ impl Receipts {
         issue.into_iter().for_each(|issue| sequencer.issue(issue));
     }
 
+    /// The receipt, if it has long been waiting to come into force.
+    fn awaited(&self, now: Time) -> Option<&Receipt> {
+        self.receipt
+            .as_deref()
+            .filter(|_| self.issuer.as_ref().is_some_and(|it| it.waited(now) >= DISK_LAG_MAX))
+    }
+
+    /// What a client is told while its `cut` is not durable.
+    fn explain(&self, now: Time, survey: &Survey, cut: CutNumber) -> Response {
+        if survey.members().all(|(_, node)| node.status.as_ref().is_some_and(|it| it.synced.is_none())) {
+            return Response::Rejected(Rejection::Invalid(NO_REDO_LOG.into()));
+        }
+        Response::NotDurable(survey.wait(cut.min(self.changes.latest), self.awaited(now)))
+    }
+
     /// How the disks stand, if it is the sequencer and any member keeps a log.
     pub fn standing(&self, now: Time, replica: &mut Replica, nodes: &[Observed]) -> Option<Durability> {
         let (issuer, closed) = (self.issuer.as_ref()?, replica.sequencer()?.closed_in_epoch()?);
         let (survey, durable) = (Survey { map: replica.map()?, nodes, closed }, self.tidings.durable);
         survey.members().find_map(|(_, node)| survey.synced(node))?;
-        let due = self.changes.latest_before(now.saturating_sub(DISK_LAG_MAX));
-        let awaited = self.receipt.as_deref().filter(|_| issuer.waited(now) >= DISK_LAG_MAX);
+        let (due, awaited) =
+            (self.changes.latest_before(now.saturating_sub(DISK_LAG_MAX)), self.awaited(now));
+        // A disk that has gone or lost its chains leaves `durable` behind, though nothing may have changed.
+        let exposed = issuer.uncovered_for(now);
+        let is_held_up = due > durable || exposed >= DISK_LAG_MAX;
         Some(Durability {
             closed: closed.0,
             durable: durable.map(|cut| cut.0),
-            behind_seconds: self.changes.age_after(now, durable).as_secs_f64(),
-            holdup: due.filter(|&due| Some(due) > durable).map(|due| survey.holdup(due, awaited)),
+            behind_seconds: self.changes.age_after(now, durable).max(exposed).as_secs_f64(),
+            holdup: due.filter(|_| is_held_up).map(|due| survey.holdup(due, awaited)),
             troubled_disks: survey.troubled_disks(due, awaited),
         })
     }

@@ -51,6 +51,13 @@ impl<'a> Survey<'a> {
         self.members().filter_map(troubled).collect()
     }
 
+    /// P9: the holdup, and the disks that are to blame for it.
+    pub fn wait(&self, due: CutNumber, awaited: Option<&Receipt>) -> String {
+        let (mut text, disks) = (self.holdup(due, awaited), self.troubled_disks(Some(due), awaited));
+        disks.iter().take(NAMED_MAX).for_each(|disk| text += &format!("; {disk}"));
+        text + if disks.len() > NAMED_MAX { "; and further disks" } else { "" }
+    }
+
     /// Why the cut that is `due` is not durable.
     pub fn holdup(&self, due: CutNumber, awaited: Option<&Receipt>) -> String {
         let short_shards = self.coverage().short_shards(due);

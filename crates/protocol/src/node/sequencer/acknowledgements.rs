@@ -48,7 +48,8 @@ impl Acknowledgements {
         for writer_id in concerned {
             let Some(watched) = sessions.get_mut(writer_id) else { continue };
             let last_batch = metadata.sessions[&writer_id].1.last_batch;
-            let words = control::acknowledgement_words(last_batch, watched.outcomes_issued);
+            let words =
+                control::acknowledgement_words(last_batch, metadata.last_change, watched.outcomes_issued);
             self.control.write_words(control::acknowledgement(writer_id), &words);
         }
     }

@@ -41,6 +41,7 @@ impl Feed {
         self.follow_catalog(source);
         self.want(source.metadata.last_change);
         if now >= self.bases.next_turn {
+            self.table_bytes = source.metadata.shard_bytes().saturating_mul(source.served.len() as u64);
             let has_more = self.may_begin() && self.write_bases(source);
             self.bases.next_turn = now + if has_more { PIECE_INTERVAL } else { SYNC_INTERVAL };
         }
@@ -101,14 +102,17 @@ impl Feed {
 
     /// Begins the base that is most due, if any is.
     fn begin_next(&mut self, source: &Source) -> Option<Scan> {
-        let table_bytes = source.metadata.shard_bytes().saturating_mul(source.served.len() as u64);
-        let limit = table_bytes.saturating_mul(RENEWAL_FACTOR).max(self.sizes.renewal_bytes_min);
+        let limit = self.table_bytes.saturating_mul(RENEWAL_FACTOR).max(self.sizes.renewal_bytes_min);
         let is_due = |feed: &Feed, shard| feed.based_at(shard).is_none_or(|at| feed.log_bytes - at > limit);
         if is_due(self, CATALOG) {
             self.write_catalog(source);
         }
         if self.bases.whole_after.is_none() && self.has_every_base(source) {
-            self.bases.whole_after = Some(self.queue.sent + u64::from(self.queue.has_unsent()));
+            // The writer hears of it with the next parcel, so there must be one.
+            if !self.queue.has_unsent() {
+                self.write_catalog(source);
+            }
+            self.bases.whole_after = Some(self.queue.sent + 1);
         }
         let oldest = source.served.iter().copied().min_by_key(|&shard| self.based_at(shard));
         let shard = oldest.filter(|&shard| is_due(self, shard))?;

@@ -54,6 +54,8 @@ pub struct Feed {
     queue: Queue,
     /// How much it has queued besides bases.
     log_bytes: u64,
+    /// What the node's shards take in memory.
+    table_bytes: u64,
     /// The catalog as its chain has it, and the epoch in which that was last so.
     catalog: (Catalog, Epoch),
     bases: Progress,
@@ -82,6 +84,7 @@ impl Feed {
             tips: BTreeMap::new(),
             queue: Queue::default(),
             log_bytes: 0,
+            table_bytes: 0,
             catalog: Default::default(),
             bases: Progress::default(),
             wanted: CutNumber(0),
@@ -145,12 +148,22 @@ impl Feed {
         self.report.bytes
     }
 
-    /// P4: why the disk is behind or damaged, if it is.
+    /// P4: why the disk is behind, damaged or too small, if it is.
     pub fn trouble(&self, now: Time) -> Option<String> {
         let behind = self.queue.waiting_since().map(|since| now.saturating_sub(since));
         let behind =
             behind.filter(|&it| it >= DISK_LAG_MAX).map(|it| format!("it is {} s behind", it.as_secs()));
-        behind.or_else(|| Some(self.setback.as_ref()?.1.clone())).or_else(|| self.report.damage.clone())
+        let fault =
+            behind.or_else(|| Some(self.setback.as_ref()?.1.clone())).or_else(|| self.report.damage.clone());
+        let needed = self.sizes.disk_bytes_for(self.table_bytes);
+        let want = self.report.room_bytes.filter(|&room| room < needed).map(|room| {
+            format!(
+                "it is too small, with room for {} MiB where the tables may need {}",
+                room >> 20,
+                needed >> 20
+            )
+        });
+        [fault, want].into_iter().flatten().reduce(|fault, want| format!("{fault}, and {want}"))
     }
 
     /// Has the chains brought as far as `cut`, even if nothing changes here. An idle cluster writes no later cuts.
@@ -248,7 +261,7 @@ impl Feed {
         }
         self.tips = tips;
         if self.queue.has_unsent() {
-            self.queue.send(self.now, self.origin, self.run);
+            self.queue.send(self.now, self.origin, self.run, self.bases.whole_after.is_some());
         }
         self.bases.unsent_bytes = 0;
     }

@@ -9,7 +9,7 @@ use farline_protocol::map::{Configuration, Map, Opened};
 use farline_protocol::model::history::History;
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::metadata::Pin;
-use farline_protocol::wire::message::{Command, REPAIRED};
+use farline_protocol::wire::message::{Command, WENT_BACK};
 use std::sync::Arc;
 
 /// Takes the rig's client away, as one that has connected.
@@ -54,7 +54,9 @@ fn a_client_of_that_history_neither_reads_nor_changes_nor_drops_a_table_of_the_o
             else {
                 panic!("it ended as {done:?}")
             };
-            assert!(format!("{failure:?}").contains(REPAIRED), "{failure:?}");
+            let is_told =
+                format!("{failure:?}").contains(WENT_BACK) || failure == Failure::WentBack { lost: true };
+            assert!(is_told, "{failure:?}");
         }
         bring_back(&mut rig, present);
         rig.assert_reads(made, 0);

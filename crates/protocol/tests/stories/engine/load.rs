@@ -115,7 +115,7 @@ fn committed(queue_ms: u64, cut_ms: u64) -> usize {
                 Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => {
                     let closed =
                         ready.iter().rfind(|(closes_ms, _)| *closes_ms <= now_ms).map_or(0, |it| it.1);
-                    vec![closed, 0]
+                    vec![closed, 0, 0]
                 }
                 action => vec![0; action.response_words()],
             };
@@ -156,7 +156,7 @@ fn a_writer_that_stutters_behind_a_long_queue_gives_up_its_oldest_updates_and_ke
                 Vec::new()
             }
             Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => {
-                vec![closed, 0, closed]
+                vec![closed, 0, 0, closed]
             }
             Action::Read { words: 2, .. } => vec![0, 2000],
             action => vec![0; action.response_words()],

@@ -155,6 +155,7 @@ impl Client {
             version: ((self.map.history, self.map.epoch), changes),
             map: Arc::clone(&self.map),
             tables,
+            last_table_change: Default::default(),
             rescued: Default::default(),
         };
         match request {
@@ -242,7 +243,7 @@ fn respond_to_verb(Verb { action, .. }: Verb) -> Vec<u64> {
         Action::CompareAndSwap { offsets, .. } => {
             vec![Lock::combiner(Incarnation::combiner(Epoch(1))).0; offsets.len()]
         }
-        Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => vec![1, 0],
+        Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => vec![1, 0, 0],
         _ => vec![0; action.response_words()],
     }
 }

@@ -72,10 +72,10 @@ fn time_commit(client: &mut Client, at_sequencer: u32, at_local_node: u32) -> (u
             Action::Read { offsets, words } if offsets[0] == control::acknowledgement(WRITER_ID) => {
                 let (batch, since) = ready.expect("it looks only when it waits");
                 // Only the sequencer is asked for the count of outcomes too.
-                asks_sequencer |= words == 2;
-                let delay = if words == 1 { at_local_node } else { at_sequencer };
+                asks_sequencer |= words == 3;
+                let delay = if words == 2 { at_local_node } else { at_sequencer };
                 let closed = batch - u64::from(now < since + delay);
-                if words == 1 { vec![closed] } else { vec![closed, 0] }
+                [closed, 0, 0][..words].to_vec()
             }
             action => vec![0; action.response_words()],
         });

@@ -184,7 +184,7 @@ impl Round {
             return;
         }
         let (mut newest, floor) = (0, self.state.floor.0);
-        excerpt.unpack(slots, &part.items, &mut self.contents.buffer, floor, |item, stamp| {
+        let highest = excerpt.unpack(slots, &part.items, &mut self.contents.buffer, floor, |item, stamp| {
             if is_back && stamp.is_none() {
                 // An older version is whole before anything links to it, so this was not one.
                 self.end = Some(Progress::TooOld);
@@ -203,6 +203,7 @@ impl Round {
             let seen = stamp.map_or(Seen::Torn, |stamp| Seen::Version { stamp, links });
             self.unsettled.push(Unsettled { place, member: part.member, index, seen });
         });
+        shared.see(CutNumber(highest));
         if means == Means::Follow && hops[0] > 0 {
             self.weigh_the_way_back(
                 newest.saturating_sub(self.state.cut.0),

@@ -70,6 +70,7 @@ impl Commands {
             // The first cut may wait long for a replica that is catching up, and `descriptions` need not.
             Command::Describe if draft.is_first => return Ok(None),
             Command::Describe => {}
+            Command::NameCut => return Ok(Some(Owed::Cut)),
             Command::DescribeWhole => {
                 restore::require_whole(draft.metadata, shared.is_for_restore).map_err(Response::Rejected)?
             }

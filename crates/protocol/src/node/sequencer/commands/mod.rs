@@ -21,6 +21,7 @@ use crate::Time;
 use crate::model::ids::{CutNumber, Epoch, Incarnation};
 use crate::model::limits::WRITERS_MAX;
 use crate::model::metadata::{Cut, Event, Metadata, Pin};
+use crate::model::session_outcome::SessionOutcome;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::wire::inbox::Session;
@@ -48,6 +49,7 @@ const COMMANDS_PER_CUT: usize = 256;
 #[derive(Debug)]
 pub enum Owed {
     ClientMetadata,
+    Cut,
     /// The state after the cut, with the tables for which it is pinned.
     Snapshot(Option<Pin>),
     WriterId {
@@ -69,21 +71,25 @@ impl Owed {
 
     /// `metadata` is that after the cut which has just closed.
     pub fn pay(self, role: &Role, metadata: &Metadata) -> Response {
+        let account = |previous: Option<Incarnation>| {
+            let session_outcome = metadata.departed.session_outcome(previous?)?;
+            Some(SessionOutcome { last_change: metadata.last_change, ..session_outcome })
+        };
         match self {
+            Owed::Cut => Response::Closed(metadata.cut),
             Owed::ClientMetadata => Response::Described(ClientMetadata::new(&role.map, metadata)),
             Owed::Rejection(rejection) => Response::Rejected(rejection),
             Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, metadata.cut, pin)),
             Owed::Account(previous) => {
                 let response = if role.takes_updates { Response::Stopping } else { Response::StoppingShort };
-                response(previous.and_then(|previous| metadata.departed.session_outcome(previous)))
+                response(account(previous))
             }
             Owed::WriterId { session: Session { writer_id, incarnation }, previous } => {
                 Response::Joined {
                     description: ClientMetadata::new(&role.map, metadata),
                     writer_id,
                     incarnation,
-                    session_outcome: previous
-                        .and_then(|previous| metadata.departed.session_outcome(previous)),
+                    session_outcome: account(previous),
                     // These are read as the response leaves.
                     oldest_standing: Incarnation(0),
                     clock_ms: 0,

@@ -13,6 +13,8 @@ pub struct Disk {
     pub is_full: bool,
     /// The next sync of one of those fails, and what it was to sync turns to zeros.
     pub fails_a_sync: bool,
+    /// What the log's files may take in all.
+    pub room_bytes: Option<usize>,
 }
 
 pub fn is_log(name: &str) -> bool {
@@ -56,7 +58,8 @@ impl Files for Disk {
     }
 
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        if self.is_full && is_log(name) {
+        let has_no_room = self.room_bytes.is_some_and(|room| self.log_bytes() + bytes.len() > room);
+        if (self.is_full || has_no_room) && is_log(name) {
             self.file(name)?.extend(&bytes[..bytes.len() / 2]);
             return Err(ErrorKind::StorageFull.into());
         }
@@ -87,6 +90,10 @@ impl Files for Disk {
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.files.remove(name).map(drop).ok_or(ErrorKind::NotFound.into())
+    }
+
+    fn free_bytes(&mut self) -> Option<u64> {
+        self.room_bytes.map(|room| room.saturating_sub(self.log_bytes()) as u64)
     }
 
     fn sync_directory(&mut self) -> io::Result<()> {

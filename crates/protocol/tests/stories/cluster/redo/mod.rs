@@ -7,6 +7,7 @@ mod disk;
 mod endings;
 mod receipts;
 mod sample;
+mod syncing;
 
 use super::whole_records::add_to;
 use super::*;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// Time enough for a change to become durable.
-const SOON_MS: u64 = 1000;
+pub const SOON_MS: u64 = 1000;
 
 stories! {
     P5: a_cut_is_durable_only_when_a_third_disk_has_each_shard,
@@ -30,15 +30,15 @@ impl Story {
     }
 
     /// As a client would read it.
-    fn durable(&mut self) -> CutNumber {
+    pub fn durable(&mut self) -> CutNumber {
         CutNumber(self.sequencer().memory.registry().region(CONTROL).unwrap().load(control::DURABLE))
     }
 
-    fn standing(&mut self) -> Durability {
+    pub fn standing(&mut self) -> Durability {
         self.sequencer().node.durability().expect("the nodes keep logs")
     }
 
-    fn troubles(&mut self) -> Vec<(u16, String)> {
+    pub fn troubles(&mut self) -> Vec<(u16, String)> {
         self.standing().troubled_disks.into_iter().map(|it| (it.address.port(), it.reason)).collect()
     }
 
@@ -61,7 +61,7 @@ impl Story {
     }
 }
 
-fn settled(nodes: u16, sizes: Sizes) -> Story {
+pub fn settled(nodes: u16, sizes: Sizes) -> Story {
     let mut story = Story::new(nodes, sizes);
     story.run(SOON_MS);
     assert!(story.durable() >= *story.additions.values().flatten().max().unwrap());
