@@ -101,6 +101,11 @@ impl World {
         self.require("reading every record", all_idle)?;
         self.require("settling", |world| world.outlook().is_settled)?;
         self.audit_replicas()?;
+        if self.audit_words().is_err() {
+            // That read may have reserved some locks.
+            self.run_for(SETTLED_WITHIN)?;
+            self.audit_words()?;
+        }
         self.audit_disks()
     }
 }

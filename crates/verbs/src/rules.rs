@@ -62,7 +62,7 @@ pub enum Rule {
     D4,
     /// A place in an inbox is used again only when its batch has settled.
     D5,
-    /// Joins, evictions, pins, the log's floors and the combiner's freed locks count only when their cuts have settled.
+    /// Joins, evictions, pins and the log's floors count only when their cuts have settled.
     D8,
     /// A cut is applied only when three of the five witnesses have stored it.
     E8,

@@ -107,8 +107,10 @@ impl World {
         };
         let is_news = node.latest_cut() > self.cuts.sums.get(&map.epoch).map(|sum| sum.cut);
         if map.members[map.sequencer().index()].id == member.id && is_news && self.goes_round(map) {
+            let known = self.cuts.made.len();
             let mut cuts = node.held_cuts().filter(|cut| cut.number > map.began);
             cuts.by_ref().for_each(|cut| self.cuts.note(self.stage.now, map.epoch, applied, cut));
+            self.cuts.made[known..].iter().try_for_each(|made| self.audit_exclusion(map, made))?;
         }
         if (map.epoch, applied.cut) <= self.cuts.applied {
             return Ok(());

@@ -2,9 +2,10 @@
 //! equal ones, and no healthy node dropped.
 //!
 //! Where a cluster goes round its slow machines, `cuts` follows its cuts, and `unsettled` the changes that its holders have
-//! yet to apply.
+//! yet to apply. `locks` looks at the lock words.
 
 mod cuts;
+mod locks;
 mod unsettled;
 
 pub use cuts::Cuts;

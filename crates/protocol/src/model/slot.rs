@@ -51,6 +51,14 @@ pub fn stamp(slot: &[u64]) -> Option<u64> {
     (agree || !Rule::R3.holds()).then_some(stamp)
 }
 
+/// E11: whether the copy behind one won lock word is to be preferred to that behind an `other`. Either may be torn by a
+/// change that is half written, so only its oldest line says what it is sure to have.
+#[inline]
+pub fn supersedes(copy: &[u64], other: &[u64]) -> bool {
+    let oldest = |slot: &[u64]| slot.chunks_exact(LINE_WORDS).map(|line| line[STAMP_WORD]).min();
+    oldest(copy) > oldest(other) && Rule::E11.holds()
+}
+
 /// Stamps every line.
 #[inline]
 pub fn set_stamp(slot: &mut [u64], stamp: u64) {

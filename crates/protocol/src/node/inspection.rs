@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::map::Base;
-use crate::model::ids::{BatchNumber, Incarnation, NodeId, WriterId};
+use crate::model::ids::{BatchNumber, Incarnation, NodeId, TableId, WriterId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::model::rescued::Rescued;
 use crate::model::table::Place;
@@ -14,6 +14,15 @@ use crate::wire::inbox::{Session, groups};
 pub struct Post(Vec<u8>);
 
 impl Post {
+    /// The slots whose lock words it has its member free, by their tables and offsets.
+    pub fn freed(&self) -> Vec<(TableId, u64)> {
+        let (bytes, mut freed) = (&self.0, Vec::new());
+        for group in groups(bytes, 0..bytes.len()).filter(|it| it.frees_locks) {
+            freed.extend(group.entries(bytes).map(|entry| (group.table, entry.offset)));
+        }
+        freed
+    }
+
     /// Applies to `slot` its edits of `place`.
     pub fn replay(&self, place: Place, slot: &mut [u64]) {
         let bytes = &self.0;

@@ -5,8 +5,9 @@
 
 use super::admission::{Admission, SMALL_STEPS_MAX};
 use super::blocked::Blocked;
-use super::holdings::{HoldingIndex, Holdings};
+use super::holdings::Holdings;
 use super::making::{Attempt, Making};
+use super::pursuit::HoldingIndex;
 use super::turns::Turns;
 use crate::model::ids::{Incarnation, RequestId};
 use crate::model::session_outcome::RequestOutcome;

@@ -1,6 +1,7 @@
 //! What the combiner has copied and set aside, so that it holds up nothing else.
 
-use super::holdings::{HoldingIndex, Holdings};
+use super::holdings::Holdings;
+use super::pursuit::HoldingIndex;
 use crate::model::ids::RequestId;
 use crate::model::table::Place;
 use crate::model::update::Step;

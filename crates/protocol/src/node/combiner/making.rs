@@ -1,6 +1,7 @@
 //! Runs one update on the combiner's copies of its records, and puts its changes in the batch that is being made.
 
-use super::holdings::{FREED_PER_BATCH, HoldingIndex, Holdings};
+use super::holdings::{FREED_PER_BATCH, Holdings};
+use super::pursuit::HoldingIndex;
 use crate::Time;
 use crate::model::ids::{BatchNumber, RequestId};
 use crate::model::metadata::Metadata;

@@ -5,20 +5,21 @@
 //! from batch to batch, so that any number of writers' updates share one hold.
 //!
 //! This file posts its batches. `backlog` decides the updates, one by one in `making`, and `admission` lets the large ones in
-//! by and by. One that must wait is `blocked`. `turns` keeps records for transactions, `holdings` is its locks, and
-//! `pace` spaces its requests.
+//! by and by. One that must wait is `blocked`. `turns` keeps records for transactions, and `holdings` is its locks. Each
+//! member has a `pursuit` of their words, which goes by the cuts that have `closed`, and `pace` spaces the requests.
 
 mod admission;
 mod backlog;
 mod blocked;
+mod closed;
 mod holdings;
 mod making;
 mod pace;
+mod pursuit;
 mod turns;
 
 use crate::Time;
-use crate::map::Map;
-use crate::model::ids::{BatchNumber, Incarnation, TableId, WriterId};
+use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId, WriterId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID};
 use crate::model::metadata::Metadata;
 use crate::model::tally::Tallying;
@@ -32,10 +33,11 @@ use crate::wire::occupancy::Occupancy;
 use crate::wire::petition::Petition;
 use crate::wire::tags::{self, Label};
 use backlog::{Backlog, Decided};
+use closed::Closed;
 use farline_verbs::Outbox;
-use farline_verbs::rules::Rule;
 use holdings::Holdings;
 use making::Making;
+use pursuit::Writers;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -68,7 +70,7 @@ pub struct Combiner {
     posting: VecDeque<Posting>,
     courier: Courier,
     last_batch: BatchNumber,
-    closed_batch: BatchNumber,
+    closed: Closed,
     /// The last batch that may go in a cut.
     imaged: BatchNumber,
     occupancy: Occupancy,
@@ -87,17 +89,17 @@ pub struct Combiner {
 }
 
 impl Combiner {
-    pub fn new(map: &Map) -> Combiner {
-        let me = Incarnation::combiner(map.epoch);
+    pub fn new(role: &Role) -> Combiner {
+        let me = Incarnation::combiner(role.map.epoch);
         Combiner {
             me,
             backlog: Backlog::default(),
-            holdings: Holdings::new(me),
+            holdings: Holdings::new(me, role),
             changes: Changes::default(),
             posting: VecDeque::new(),
-            courier: Courier::new(map, COMBINER_ID),
+            courier: Courier::new(&role.map, COMBINER_ID),
             last_batch: BatchNumber(0),
-            closed_batch: BatchNumber(0),
+            closed: Closed::default(),
             imaged: BatchNumber(0),
             occupancy: Occupancy::default(),
             last_begun: Time::ZERO,
@@ -171,7 +173,7 @@ impl Combiner {
 
     /// The last of its batches that is in a closed cut, and the last that it has made.
     pub fn progress(&self) -> (BatchNumber, BatchNumber) {
-        (self.closed_batch, self.last_batch)
+        (self.closed.batch, self.last_batch)
     }
 
     /// Whether outcomes for any such writer are still on their way to a cut.
@@ -216,29 +218,21 @@ impl Combiner {
         Some((taken.number, taken.decided, taken.has_edits))
     }
 
-    pub fn cut_closed(&mut self, last_batch: BatchNumber) {
-        assert!(last_batch >= self.closed_batch, "the combiner's last closed batch never goes back");
+    /// `running` is the clock that times the writers.
+    pub fn cut_closed(&mut self, last_batch: BatchNumber, running: Duration) {
+        assert!(last_batch >= self.closed.batch, "the combiner's last closed batch never goes back");
         assert!(last_batch <= self.last_batch, "a cut has a batch that the combiner never made");
         assert!(
             self.posting.front().is_none_or(|batch| batch.number > last_batch),
             "a cut has a batch that is still being posted"
         );
-        self.closed_batch = last_batch;
-        if !Rule::D8.holds() {
-            self.holdings.forget_freed(last_batch);
-        }
-        // The cut may have handed it some locks.
-        self.holdings.poll_now();
+        self.closed.close(last_batch, running);
     }
 
-    /// Takes its last batch in that cut, if it has any. D8: until then, a primary that lags would show it its own word in a
-    /// lock that it has freed, and a stale slot.
+    /// Takes its last batch in that cut, if it has any.
     pub fn cut_settled(&mut self, last_batch: Option<BatchNumber>) {
-        if let Some(last_batch) = last_batch {
-            self.occupancy.settle(last_batch);
-            self.holdings.forget_freed(last_batch);
-        }
-        self.holdings.poll_now();
+        last_batch.inspect(|&last_batch| self.occupancy.settle(last_batch));
+        self.closed.settle();
     }
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
@@ -263,8 +257,8 @@ impl Combiner {
         self.backlog.turns.expire(shared, &mut self.holdings);
         // While one batch is being posted, updates gather for the next, unless that is full already.
         if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
-            && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
-            && let Some(row) = self.occupancy.row_for(self.last_batch.next(), self.closed_batch)
+            && self.last_batch.0 - self.closed.batch.0 < BATCHES_IN_FLIGHT as u64
+            && let Some(row) = self.occupancy.row_for(self.last_batch.next(), self.closed.batch)
             && shared.is_due(self.last_begun + self.occupancy.spacing(self.last_batch.next()))
             && shared.now < self.decides_until
             && (self.is_behind || shared.is_due(self.next_batch))
@@ -274,16 +268,18 @@ impl Combiner {
         }
     }
 
-    /// `standing` are the writers whose locks are not stale, and `running` is the clock that times them.
+    /// `standing` are the writers whose locks are not stale, and `running` is the clock that times them. `behind` says how
+    /// many of the closed cuts a member has yet to apply.
     pub fn drive(
         &mut self,
         shared: &mut Shared,
         role: &Role,
         outbox: &mut Outbox,
-        standing: &BTreeSet<Incarnation>,
-        running: Duration,
+        (standing, running): (&BTreeSet<Incarnation>, Duration),
+        behind: impl Fn(MemberIndex) -> usize,
     ) {
-        self.holdings.pursue(shared, role, outbox, standing, running);
+        let reached = |member| self.closed.reached(behind(member));
+        self.holdings.pursue(shared, role, outbox, Writers { standing, running }, reached);
         let me = Session { writer_id: COMBINER_ID, incarnation: self.me };
         for Posting { delivery, number, serial, .. } in &mut self.posting {
             let wake = delivery.drive(shared.now, &self.courier, (me, *number), |parcel, fill| {
@@ -332,7 +328,7 @@ impl Combiner {
         posts.encode(&role.map, self.me, number, &self.changes, Enclosures::default());
         (posts.row, self.last_begun) = (row, shared.now);
         self.occupancy.note(number, posts);
-        self.next_batch = pace::next_round(shared.now, role, posts.members().count());
+        self.next_batch = pace::next_batch(shared.now, role, posts.members().count());
         delivery.begin(shared.now);
         self.posting.push_back(Posting {
             number,

@@ -5,7 +5,8 @@
 //! outcome depends on it.
 
 use super::blocked::Blocked;
-use super::holdings::{HoldingIndex, Holdings};
+use super::holdings::Holdings;
+use super::pursuit::HoldingIndex;
 use crate::model::ids::{TableId, WriterId};
 use crate::model::table::Place;
 use crate::model::update::Action;

@@ -87,7 +87,7 @@ impl Sequencer {
         Ok(Sequencer {
             metadata: applier.metadata.clone(),
             control: Arc::clone(&applier.control),
-            combiner: Combiner::new(&role.map),
+            combiner: Combiner::new(role),
             arbiter: Arbiter::new(settings.bounded_values),
             sessions: Sessions::new(shared.now, role, opened, applier),
             commands: Commands::new(role, applier),
@@ -207,9 +207,9 @@ impl Sequencer {
         }
         self.commands.drive(shared, role, outbox);
         self.sessions.log_evictions_if_due(shared.now);
-        let (standing, running) = (self.sessions.standing(), self.sessions.running());
+        let writers = (self.sessions.standing(), self.sessions.running());
         self.combiner.decide(shared, role, &self.metadata, &mut self.arbiter);
-        self.combiner.drive(shared, role, outbox, standing, running);
+        self.combiner.drive(shared, role, outbox, writers, |it| self.spreading.closed_cuts_behind(role, it));
         if self.open.is_some()
             && self.arbiter.is_learning()
             && !self.arbiter.is_behind()
@@ -285,7 +285,7 @@ impl Sequencer {
             self.control.store(control::expected_wait(writer_id), 1 + wait.as_micros() as u64);
         }
         self.acknowledgements.issue(cut, &self.metadata, &mut self.sessions);
-        self.combiner.cut_closed(self.metadata.sessions[&COMBINER_ID].1.last_batch);
+        self.combiner.cut_closed(self.metadata.sessions[&COMBINER_ID].1.last_batch, self.sessions.running());
         self.sessions.cut_closed(shared.now, began);
         let number = cut.number;
         for (rpc, owed) in owed {

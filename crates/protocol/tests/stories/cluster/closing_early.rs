@@ -20,7 +20,7 @@ stories! {
     D4: a_primary_that_lags_is_no_ground_for_a_refusal,
     D5: a_writer_overwrites_nothing_that_a_member_has_yet_to_apply,
     D8: the_lock_of_an_evicted_writer_stands_until_its_primary_has_caught_up,
-    D8: the_combiner_takes_no_word_of_its_own_on_a_primary_that_lags_for_the_lock,
+    E13: the_combiner_takes_no_word_of_its_own_on_a_primary_that_lags_for_the_lock,
     D8: a_writer_has_joined_and_a_state_is_pinned_only_on_every_member,
 }
 

@@ -7,6 +7,7 @@ mod applying;
 mod storing;
 mod tree;
 
+use crate::model::ids::MemberIndex;
 use crate::model::limits::{LAGGING_CUTS_MAX, LAGGING_ENTRIES_MAX};
 use crate::model::metadata::Cut;
 use crate::node::applier::Applier;
@@ -75,6 +76,12 @@ impl Spreading {
         ((self.covered == role.map.shards.len() && cut.may_leave_laggards()) || !Rule::D1.holds())
             && self.closed < LAGGING_CUTS_MAX
             && self.closed_entries + cut.entries() <= LAGGING_ENTRIES_MAX
+    }
+
+    /// How many of the cuts that have closed an active member is not known to have applied.
+    pub fn closed_cuts_behind(&self, role: &Role, member: MemberIndex) -> usize {
+        let open = usize::from(self.being_applied().is_some());
+        if member == role.me { 0 } else { self.applying.cuts_behind(member).saturating_sub(open) }
     }
 
     /// The next cut that has closed, and that every active member has applied.
