@@ -149,9 +149,9 @@ pub const DELAY_MEMORY: Duration = Duration::from_secs(2);
 /// A member that has not responded for this long is set aside, even if fewer than three machines are left.
 /// A member that no witness has probed for this long becomes a monitor itself.
 pub const SILENCE_LIMIT: Duration = Duration::from_millis(1000);
-/// Where members may lag, one is set aside when for this long all its responses have been [`DELAY_LIMIT`] late or more. Until
-/// then it holds up only what waits for settling, so a writer's places must last as long. One that stayed that slow for good
-/// would make each of the trips of a failover as long.
+/// Where members may lag, one is set aside when it is this far behind the cuts. Until then it holds up only what waits for
+/// settling, so a writer's places must last as long. So is one whose every trip has been [`DELAY_LIMIT`] late for this long,
+/// since it would make each of the trips of a failover as long.
 pub const LAG_MAX: Duration = SILENCE_LIMIT;
 /// One that stands still is set aside sooner, when it has owed a probe's response for this long. Its shards' locks wait for it,
 /// and the writers must have joined again well within their 2 s. The limit leaves a pause of 300 ms alone.

@@ -15,6 +15,11 @@ const MOVED_BYTES_MAX: u64 = 2 << 30;
 /// In a large cluster, a spare takes on further shards until it holds one for so many of its own.
 const REPLICAS_PER_SPARED_SHARD: usize = 8;
 
+/// A large cluster that goes round is founded on so many *trios* of replicas for each member, and each trio has several shards.
+/// A cut waits for some replica of every shard, so with a trio for each shard it would wait for all but the slowest few members.
+/// With fewer still, a rebuild would have too few sources (journal/trios.md).
+const TRIOS_PER_MEMBER: usize = 2;
+
 /// What the next map is drawn from.
 #[derive(Debug)]
 pub struct Succession<'a> {
@@ -209,7 +214,13 @@ impl Map {
             unsealed: Vec::new(),
         };
         let mut loads = Loads::new(&map, 0, 0);
+        let (has_few_trios, draw) =
+            (map.is_large() && !map.waits_for_all, (loads.active.clone(), loads.random.clone()));
         for shard in map.shard_ids() {
+            // The loads are as even as they were, so the same draw gives the same trios.
+            if has_few_trios && shard.index().is_multiple_of(TRIOS_PER_MEMBER * map.members.len()) {
+                (loads.active, loads.random) = draw.clone();
+            }
             loads.add_copies(&mut map, shard);
             // There is nothing to copy yet.
             let Placement { holders, since, followers, .. } = &mut map.shards[shard.index()];

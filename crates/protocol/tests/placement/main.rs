@@ -11,6 +11,7 @@ use farline_protocol::map::{
 };
 use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use farline_protocol::wire::message;
+use std::collections::BTreeSet;
 
 const SHARD_BYTES: u64 = 250 << 20;
 
@@ -265,5 +266,22 @@ fn a_map_fits_in_etcd() {
         }
         let bytes = serde_json::to_vec(&map).expect("it is plain data").len();
         assert!(bytes + ENDINGS_BYTES < 1536 << 10, "{lost} of {nodes}: {bytes}");
+    }
+}
+
+/// A cut waits for some replica of every shard, and a rebuild needs many sources.
+#[test]
+fn a_large_cluster_is_founded_on_few_trios_and_each_member_still_has_many_neighbours() {
+    for (machines, nodes_each) in [(17, 1), (64, 1), (100, 1), (32, 2)] {
+        let map = first((0..machines * nodes_each).map(|number| member(number, number % machines)));
+        let trio = |shard| BTreeSet::from_iter(map.placement(shard).serving().iter().copied());
+        let trios = BTreeSet::from_iter(map.shard_ids().map(trio));
+        assert!(trios.len() <= 2 * map.members.len(), "{} among {machines} machines", trios.len());
+        let held = Vec::from_iter(map.indexes().map(|member| map.shards_of(member).count()));
+        assert!(held.iter().max().unwrap() - held.iter().min().unwrap() <= 1);
+        for member in map.indexes() {
+            let neighbours = BTreeSet::from_iter(trios.iter().filter(|it| it.contains(&member)).flatten());
+            assert!(neighbours.len() > 6, "{} among {machines} machines", neighbours.len());
+        }
     }
 }

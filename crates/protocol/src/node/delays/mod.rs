@@ -271,6 +271,12 @@ impl Delays {
         (0..self.gauges.len()).filter(|&node| is_slow(&self.gauges[node])).collect()
     }
 
+    /// The nodes that have owed a response for the `limit` beyond what is usual.
+    pub fn overdue_by(&mut self, limit: Duration, now: Time) -> Vec<usize> {
+        let allowed = self.usual(now) + limit;
+        (0..self.gauges.len()).filter(|&node| self.gauges[node].silence(now) > allowed).collect()
+    }
+
     /// Forgets all delays so far.
     pub fn forgive(&mut self) {
         self.gauges.iter_mut().for_each(|gauge| gauge.delay = Duration::ZERO);

@@ -49,15 +49,12 @@ impl FailureDetector {
         let mut late_with_cuts = shared.cut_delays.take_late(is_active);
         if map.spare_witnesses() > 0 {
             // Only the sequencer keeps the others waiting. They go round any other member for as long as it may lag.
-            for (late, delays) in
-                [(&mut late_with_probes, &mut self.probes), (&mut late_with_cuts, &mut shared.cut_delays)]
-            {
+            for late in [&mut late_with_probes, &mut late_with_cuts] {
                 late.retain(|&index| index == map.sequencer().index());
-                late.extend(delays.slow_for(LAG_MAX, now));
             }
-            let stalled = STALL_MAX + self.probes.usual(now);
-            late_with_probes
-                .extend((0..self.nodes.len()).filter(|&it| self.probes.gauges[it].silence(now) > stalled));
+            late_with_cuts.extend(shared.cut_delays.overdue_by(LAG_MAX, now));
+            late_with_probes.extend(self.probes.slow_for(LAG_MAX, now));
+            late_with_probes.extend(self.probes.overdue_by(STALL_MAX, now));
         }
         // Touching a new table's memory slows a node's work, and is no fault.
         late_with_cuts.retain(|&index| {

@@ -10,7 +10,7 @@ use farline_protocol::model::metadata::{Cut, Pin};
 use farline_protocol::model::slot;
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use farline_protocol::wire::layout::{self, CONTROL, control};
-use farline_protocol::wire::message::Command;
+use farline_protocol::wire::message::{Command, CutMessage};
 use farline_verbs::sizes::TREE_MIN;
 
 stories! {
@@ -168,6 +168,27 @@ fn a_writers_places_last_until_a_member_that_lags_is_set_aside_after_a_second() 
     story.rig.run_until_calm();
     story.rig.assert_reads(story.table, 1 + count);
     assert_eq!(story.word_on_primary(0), 1 + count);
+}
+
+/// To set it aside would cost two changes of map, and gain nothing.
+#[test]
+fn a_member_that_answers_its_probes_may_stay_most_of_a_second_behind_the_cuts() {
+    let mut story = Story::new();
+    let laggard = story.others[0];
+    story.rig.hold(move |it| it.to == laggard && matches!(it.request(), Some(Request::Apply(_))));
+    for _ in 0..8 {
+        let (_, longest_ms) = story.keep_adding(100);
+        assert!(longest_ms <= PROMPT_MS);
+        // It is given only the cuts that have waited that long.
+        let due = story.applied(story.rig.witnesses()[0]);
+        story.keep_adding(300);
+        let is_later = move |it: &CutMessage| it.cut.number.0 > due;
+        story.rig.hold(move |it| {
+            it.to == laggard && matches!(it.request(), Some(Request::Apply(cut)) if is_later(cut))
+        });
+        story.rig.run(1);
+    }
+    assert_eq!(story.rig.maps.len(), 1);
 }
 
 /// Each trip of a failover would take as long as its responses do.
