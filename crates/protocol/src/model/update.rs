@@ -294,6 +294,16 @@ impl Action {
         matches!(self, Action::Bound(..) | Action::Bounded(_) | Action::Fetch(_))
     }
 
+    /// The change that a post has for it, unless it is a test. A plain field is set to its result.
+    #[inline]
+    pub(crate) fn posted_change(self) -> Option<Change> {
+        match self {
+            Action::Plain(_) => Some(Change::Set),
+            Action::Counter(it) | Action::Bounded(it) | Action::Fetch(it) => Some(it),
+            Action::TestPrefix | Action::Test(..) | Action::Bound(..) => None,
+        }
+    }
+
     /// Whether it counts as a condition in [`Outcome::Refused`].
     #[inline]
     pub(crate) fn is_condition(self) -> bool {

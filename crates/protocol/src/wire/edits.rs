@@ -49,7 +49,13 @@ impl<'a> Pattern<'a> {
     /// What the operands of one record take.
     #[inline]
     pub fn operand_bytes(self) -> usize {
-        self.0.iter().map(|&code| usize::from(operand_bytes(code))).sum()
+        self.operand_widths().sum()
+    }
+
+    /// What each of them takes.
+    #[inline]
+    pub fn operand_widths(self) -> impl Iterator<Item = usize> {
+        self.0.iter().map(|&code| usize::from(operand_bytes(code)))
     }
 
     /// Its edits, up to the first that is malformed or lies outside a record of this size.

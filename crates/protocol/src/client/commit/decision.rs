@@ -7,7 +7,8 @@ use super::pending::Pending;
 use super::waves::Floors;
 use crate::model::bounded::Guard;
 use crate::model::ids::{BatchNumber, CutNumber};
-use crate::model::update::{Action, Change, first_failed};
+use crate::model::slot::Words;
+use crate::model::update::{Action, first_failed};
 use crate::wire::inbox::Changes;
 
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +26,9 @@ pub enum Verdict {
 pub struct Decider {
     /// For each locked record of the update in hand, its hold.
     holds: Vec<HoldIndex>,
-    /// For each of its records, the number by which the batch's changes know that.
-    numbers: Vec<u32>,
+    /// What its batch is to have of it.
+    operands: Vec<u64>,
+    words: Vec<Words>,
 }
 
 impl Decider {
@@ -88,31 +90,27 @@ impl Decider {
         guard: Guard,
         changes: &mut Changes,
     ) {
-        self.numbers.clear();
-        self.numbers.extend(pending.places.iter().map(|&place| changes.guarded_record(place, guard)));
+        self.words.clear();
         // Such a lock must last until the changes are in, so it is the applier that frees it.
-        for (locked, &index) in pending.form.locked().iter().zip(&pending.holds) {
+        for &index in &pending.holds {
             assert!(
                 holds[index].is_held_for(batch),
                 "an update committed under a lock that its writer does not hold"
             );
-            holds[index].spent_by = batch;
-            changes.free_lock(self.numbers[locked.record as usize], holds[index].tally.won);
+            let is_named = std::mem::replace(&mut holds[index].spent_by, batch) == batch;
+            self.words.push(if is_named { Words::NONE } else { holds[index].tally.won });
         }
-        for (step, &operand) in pending.form.steps().iter().zip(&pending.operands) {
-            let (change, operand) = match step.action {
-                Action::Counter(it) | Action::Bounded(it) | Action::Fetch(it) => (it, operand),
-                Action::Plain(change) => {
-                    let hold = &mut holds[self.holds[step.record as usize]];
-                    let result = hold.copy.change(step.span, change, operand);
-                    if guard != Guard::NONE {
-                        hold.cast_in_doubt();
-                    }
-                    (Change::Set, result)
+        self.operands.clear();
+        self.operands.extend_from_slice(&pending.operands);
+        for (step, operand) in pending.form.steps().iter().zip(&mut self.operands) {
+            if let Action::Plain(change) = step.action {
+                let hold = &mut holds[self.holds[step.record as usize]];
+                *operand = hold.copy.change(step.span, change, *operand);
+                if guard != Guard::NONE {
+                    hold.cast_in_doubt();
                 }
-                Action::Test(..) | Action::TestPrefix | Action::Bound(..) => continue,
-            };
-            changes.edit(self.numbers[step.record as usize], step.span, change, operand);
+            }
         }
+        changes.column(&pending.form).push(&pending.places, &self.operands, &self.words, guard);
     }
 }

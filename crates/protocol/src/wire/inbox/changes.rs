@@ -1,5 +1,6 @@
-//! Gathers the changes of one batch, record by record.
+//! Gathers the changes of one batch, record by record. Most of a writer's go straight in columns instead (`updates`).
 
+use super::updates::Commuting;
 use crate::index::Index;
 use crate::model::bounded::Guard;
 use crate::model::slot::Words;
@@ -12,7 +13,7 @@ const EDITS_SEARCHED_MAX: usize = 32;
 /// A record's edits lie together. It gets room for so many, and then twice as much each time.
 const FIRST_ROOM: usize = 4;
 const ROOM: Edit = Edit { operand: 0, span: Span(0), change: Change::Set };
-pub(super) const END: u32 = u32::MAX;
+const END: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Edit {
@@ -44,8 +45,9 @@ pub struct Changes {
     index: Index,
     pub(super) records: Vec<Touched>,
     edits: Vec<Edit>,
-    /// The highest so far.
-    pub(super) last_guard: Guard,
+    /// These go out first.
+    pub(super) commuting: Commuting,
+    pub(super) has_unguarded_edits: bool,
 }
 
 impl Changes {
@@ -53,16 +55,17 @@ impl Changes {
         self.index.reset(self.records.len());
         self.records.clear();
         self.edits.clear();
-        self.last_guard = Guard::NONE;
+        self.commuting.clear();
+        self.has_unguarded_edits = false;
     }
 
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty()
+        self.records.is_empty() && self.commuting.columns.filled().next().is_none()
     }
 
     /// Whether any record changes whatever the arbiter rules. To free its lock is no change.
     pub fn has_unguarded_edits(&self) -> bool {
-        self.records.iter().any(|touched| touched.edit_count > 0 && touched.guard == Guard::NONE)
+        self.has_unguarded_edits
     }
 
     /// The number by which this batch knows a record. They are given out from 0 up.
@@ -82,7 +85,6 @@ impl Changes {
             }
             self.records[first as usize].latest = new;
         }
-        self.last_guard.0 = self.last_guard.0.max(guard.0);
         self.records.push(Touched {
             place,
             first_edit: 0,
@@ -120,7 +122,14 @@ impl Changes {
     /// Takes a change of a counter, or the setting of a plain field to its result.
     #[inline(always)]
     pub fn edit(&mut self, record: u32, span: Span, change: Change, operand: u64) {
+        self.commuting.is_over = true;
+        self.add_edit(record, span, change, operand);
+    }
+
+    #[inline(always)]
+    pub(super) fn add_edit(&mut self, record: u32, span: Span, change: Change, operand: u64) {
         let touched = &mut self.records[record as usize];
+        self.has_unguarded_edits |= touched.guard == Guard::NONE;
         let (first, count) = (touched.first_edit as usize, touched.edit_count as usize);
         if span.word() < touched.untouched_from.into() {
             let mut latest = self.edits[first..][..count].iter_mut().rev().take(EDITS_SEARCHED_MAX);

@@ -14,6 +14,7 @@
 //! A partner's `copies` of other members' posts lie at the end of the same place.
 
 mod changes;
+mod columns;
 mod copies;
 mod entries;
 mod grouping;
@@ -23,6 +24,7 @@ mod posts;
 mod recipients;
 #[cfg(test)]
 mod tests;
+mod updates;
 
 pub use changes::Changes;
 pub use copies::Copy;

@@ -1,6 +1,7 @@
 //! Encodes a batch for each member that it concerns, and writes it to their inboxes.
 
 use super::changes::Changes;
+use super::columns::{Packed, SHORT_ENTRY_BYTES};
 use super::entries::GroupHeading;
 use super::grouping::Grouping;
 use super::heading::{HEADING_BYTES, Heading};
@@ -12,9 +13,6 @@ use crate::wire::layout::{self, CONTROL, INBOXES, LARGE_PLACE_BYTES, PLACE_BYTES
 use farline_verbs::WorkRequest;
 use farline_verbs::rules::Rule;
 use zerocopy::IntoBytes;
-
-/// An entry up to this length is copied as if it had just that, which needs no call.
-const SHORT_ENTRY_BYTES: usize = 32;
 
 /// What a batch's posts have besides its changes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,11 +35,11 @@ pub struct Posts {
     are_spares: Vec<bool>,
     sequencer: MemberIndex,
     grouping: Grouping,
-    pattern: Vec<u8>,
-    entry: Vec<u8>,
-    /// The members that have entries of the group in hand, and for each member where that group's heading is, or 0.
-    concerned: Vec<MemberIndex>,
-    group_starts: Vec<usize>,
+    packed: Packed,
+    /// For each member, its entries of the column in hand: those that do not name its lock word, and those that do.
+    groups: Vec<Vec<u8>>,
+    /// Which of those have any.
+    begun: Vec<usize>,
 }
 
 impl Posts {
@@ -95,49 +93,42 @@ impl Posts {
     }
 
     fn encode_groups(&mut self, map: &Map, changes: &Changes) {
-        let Posts { by_member, grouping, pattern, entry, concerned, group_starts, .. } = self;
-        group_starts.resize(by_member.len(), 0);
-        for group in grouping.sort(changes) {
-            let (heading, stride) = (group.describe(pattern), group.stride());
-            entry.resize(stride + SHORT_ENTRY_BYTES, 0);
-            // E12: a member gets the entries that name its word in one group, and the others in another, if they change anything.
-            for frees_locks in [true, false] {
-                if !(if frees_locks { heading.frees_locks } else { heading.has_edits }) {
-                    continue;
-                }
-                for touched in group.records() {
-                    let placement = map.placement(touched.place.shard);
-                    // C1: the spares get the changes too.
-                    let holders = if Rule::C1.holds() { &placement.holders } else { placement.serving() };
-                    group.write_entry(touched, entry);
-                    let is_named =
-                        |rank| if Rule::E12.holds() { touched.freed.has(rank) } else { heading.frees_locks };
-                    for (_, &member) in
-                        holders.iter().enumerate().filter(|&(rank, _)| is_named(rank) == frees_locks)
-                    {
-                        let (bytes, start) =
-                            (&mut by_member[member.index()], &mut group_starts[member.index()]);
-                        if *start == 0 {
-                            *start = bytes.len();
-                            concerned.push(member);
-                            bytes.extend([0; 8]);
-                            bytes.extend_from_slice(pattern);
-                        }
-                        if stride <= SHORT_ENTRY_BYTES {
-                            bytes.extend_from_slice(&entry[..SHORT_ENTRY_BYTES]);
-                            bytes.truncate(bytes.len() - (SHORT_ENTRY_BYTES - stride));
-                        } else {
-                            bytes.extend_from_slice(&entry[..stride]);
-                        }
+        let Posts { by_member, grouping, packed, groups, begun, .. } = self;
+        groups.resize_with(2 * by_member.len(), Vec::new);
+        for (column, pattern) in changes.commuting.columns.filled().chain(grouping.sort(changes).filled()) {
+            let heading = packed.fill(column, pattern);
+            let Packed { pattern, entries, stride } = &*packed;
+            for (position, row) in column.rows.iter().enumerate() {
+                let (placement, entry) = (map.placement(row.shard), &entries[position * stride..]);
+                // C1: the spares get the changes too.
+                let holders = if Rule::C1.holds() { &placement.holders } else { placement.serving() };
+                for (rank, member) in holders.iter().enumerate() {
+                    // E12: a member gets the entries that name its word in one group, and the others in another, if they change anything.
+                    let is_named = if Rule::E12.holds() { row.freed.has(rank) } else { heading.frees_locks };
+                    if !(is_named || heading.has_edits) {
+                        continue;
+                    }
+                    let index = 2 * member.index() + usize::from(is_named);
+                    let group = &mut groups[index];
+                    if group.is_empty() {
+                        begun.push(index);
+                    }
+                    if *stride <= SHORT_ENTRY_BYTES {
+                        group.extend_from_slice(&entry[..SHORT_ENTRY_BYTES]);
+                        group.truncate(group.len() - (SHORT_ENTRY_BYTES - stride));
+                    } else {
+                        group.extend_from_slice(&entry[..*stride]);
                     }
                 }
-                for member in concerned.drain(..) {
-                    let bytes =
-                        &mut by_member[member.index()][std::mem::take(&mut group_starts[member.index()])..];
-                    let entry_bytes = bytes.len() - 8 - pattern.len();
-                    bytes[..8]
-                        .copy_from_slice(&GroupHeading { entry_bytes, frees_locks, ..heading }.to_bytes());
-                }
+            }
+            for index in begun.drain(..) {
+                let (post, group) = (&mut by_member[index / 2], &mut groups[index]);
+                post.extend(
+                    GroupHeading { entry_bytes: group.len(), frees_locks: index % 2 == 1, ..heading }
+                        .to_bytes(),
+                );
+                post.extend_from_slice(pattern);
+                post.append(group);
             }
         }
     }

@@ -4,10 +4,11 @@ use super::heading::HEADING_BYTES;
 use super::*;
 use crate::map::{Map, Placement};
 use crate::model::bounded::Guard;
+use crate::model::form::Form;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId, WriterId};
 use crate::model::slot;
 use crate::model::table::{Place, Shape};
-use crate::model::update::{Change, Span};
+use crate::model::update::{Action, Change, Span, Step};
 use crate::wire::{edits, layout};
 use farline_verbs::Region;
 use std::collections::{BTreeMap, BTreeSet};
@@ -188,6 +189,84 @@ fn guarded_entries_of_one_record_take_effect_in_the_order_of_their_updates() {
     assert_eq!(guarded_batches_that_go_wrong(), 0);
     #[cfg(feature = "sabotage")]
     assert!(farline_verbs::rules::Rule::B7.without(guarded_batches_that_go_wrong) > 100);
+}
+
+/// In how many of 400 batches of whole updates the entries do something else than the steps, and how many entries they have.
+fn batches_of_forms_that_go_wrong(has_only_moves: bool) -> (usize, usize) {
+    let (mut random, mut changes, mut posts) =
+        (fastrand::Rng::with_seed(5), Changes::default(), Posts::default());
+    let (add, set) = (Action::Counter(Change::AddInteger), Action::Plain(Change::Set));
+    // Each step's record and word. Word 0 is plain, and the last form sets a whole record.
+    let shapes: [&[(u64, usize, Action)]; 6] = [
+        &[(0, 0, set), (1, 1, add), (1, 2, add), (2, 1, add), (2, 2, add)],
+        &[(0, 0, set), (1, 0, set), (0, 1, add)],
+        &[(0, 2, add)],
+        &[(0, 1, Action::Counter(Change::MaxUnsigned)), (1, 1, add), (0, 1, add)],
+        &[(0, 2, Action::Counter(Change::Set))],
+        &[(0, 0, set), (0, 1, set), (0, 2, set)],
+    ];
+    let forms = shapes.map(|steps| {
+        let step = |&(id, word, action): &_| Step {
+            place: SHAPES[0].place(id),
+            operand: 0,
+            span: Span::new(8 * word, 8),
+            action,
+        };
+        Form::of(&Vec::from_iter(steps.iter().map(step)), &mut Vec::new())
+    });
+    let (mut wrong, mut entries) = (0, 0);
+    for _ in 0..400 {
+        let (mut expected, mut applied, mut locked) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+        let (rare, mut last_guard) = (random.usize(2..forms.len()), 0);
+        changes.clear();
+        for _ in 0..20 {
+            let form = &forms[if has_only_moves { 0 } else { [0, 0, 1, 1, 2, rare][random.usize(..6)] }];
+            let mut updates = changes.column(form);
+            for _ in 0..random.usize(1..8) {
+                let mut id = |record| random.u64(..if has_only_moves && record == 0 { 1 << 30 } else { 40 });
+                let places = Vec::from_iter((0..form.records()).map(|record| SHAPES[0].place(id(record))));
+                let operands =
+                    Vec::from_iter(form.steps().iter().map(|_| random.u64(..) >> random.u32(..64)));
+                let words =
+                    Vec::from_iter(form.locked().iter().map(|it| {
+                        slot::Words::first(locked.insert(places[it.record as usize].offset).into())
+                    }));
+                let is_guarded = !has_only_moves && random.u8(..4) == 0;
+                last_guard += 7 * u16::from(is_guarded);
+                let guard = if is_guarded { Guard(last_guard) } else { Guard::NONE };
+                updates.push(&places, &operands, &words, guard);
+                for (step, &operand) in form.steps().iter().zip(&operands).filter(|_| guard.0 % 3 != 1) {
+                    let slot = expected.entry(places[step.record as usize].offset).or_insert([7; 16]);
+                    step.action.posted_change().unwrap().apply(step.span, operand, slot);
+                }
+            }
+        }
+        let (words, range) = find(&encode(&changes, &mut posts));
+        let (bytes, mut unlocked) = (words.as_bytes(), BTreeSet::new());
+        for group in groups(bytes, range) {
+            for entry in group.entries(bytes) {
+                entries += 1;
+                unlocked.extend(group.frees_locks.then_some(entry.offset));
+                if group.has_edits() && group.guard(bytes, entry).0 % 3 != 1 {
+                    let slot = applied.entry(entry.offset).or_insert([7; 16]);
+                    edits::apply(group.pattern(bytes).edits(12), bytes, entry.operands, slot);
+                }
+            }
+        }
+        assert_eq!(unlocked, locked);
+        wrong += usize::from(applied != expected);
+    }
+    (wrong, entries)
+}
+
+#[test]
+fn whole_updates_take_effect_in_their_order_and_popular_counters_are_summed() {
+    assert_eq!(batches_of_forms_that_go_wrong(false).0, 0);
+    #[cfg(feature = "sabotage")]
+    assert!(farline_verbs::rules::Rule::B7.without(|| batches_of_forms_that_go_wrong(false)).0 > 100);
+    // Some 80 moves, among 40 communities.
+    let (wrong, entries) = batches_of_forms_that_go_wrong(true);
+    assert!(wrong == 0 && entries < 400 * 125, "{wrong} {entries}");
 }
 
 #[test]
