@@ -5,7 +5,7 @@ use farline::{Client, Error, Result};
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{
-    self, ALREADY_SCANNING, AT_A_LIMIT, Job, JobResult, NO_DATA_DIRECTORY, UNKNOWN_JOB,
+    self, ALREADY_SCANNING, AT_A_LIMIT, Job, JobResult, NO_DATA_DIRECTORY, OVERTAKEN_BY_UPDATES, UNKNOWN_JOB,
 };
 use farline_protocol::timing::{SILENCE_LIMIT, STANDSTILL_MAX};
 use farline_protocol::wire::message::{Request, Response};
@@ -187,10 +187,11 @@ pub(crate) fn follow_jobs(
         let is_active = |address| map.as_ref().is_some_and(|map| is_active(map, address));
         for (address, reason) in failures {
             // A member that has just come back may have missed the start, or still be at a scan that went on without it.
-            // One without a disk or a thread must not keep the others from saving.
+            // One without a disk or a thread must not keep the others from saving, and nor must one whose disk has stalled.
             if failure == Failure::IsFatal
                 && is_active(address)
                 && ![UNKNOWN_JOB, ALREADY_SCANNING, NO_DATA_DIRECTORY, AT_A_LIMIT].contains(&reason.as_str())
+                && !reason.ends_with(OVERTAKEN_BY_UPDATES)
             {
                 return Err(Error::Failed(describe(address, &reason)));
             }

@@ -7,6 +7,7 @@ use farline::rpc::Rpc;
 use farline_config::ClusterName;
 use farline_protocol::map::Configuration;
 use farline_protocol::model::job::{Present, Saved, StateId};
+use farline_protocol::model::stop::Will;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -40,6 +41,15 @@ pub(crate) fn once_emptied(saved: Option<Saved>, present: Present) -> Option<Sav
     let is_anothers =
         matches!(saved, Some(Saved::Checkpoint(it)) if !it.is_of_cluster(present.state.history));
     if is_anothers && present.restored_from.is_none() { saved } else { Some(Saved::NoTables) }
+}
+
+/// Records what a stop is to leave, given what the store holds. A stop is possible without the store, so this cannot fail.
+pub(crate) fn record_will(client: &mut Client, will: impl Fn(&Configuration) -> Will + Send + 'static) {
+    record(client, move |stored| {
+        if stored.final_will().is_none() {
+            stored.will = Some(will(stored));
+        }
+    });
 }
 
 /// Makes a `note` in the store, if that answers in time and still holds the client's cluster.

@@ -11,7 +11,8 @@ use farline_config::ClusterName;
 use farline_protocol::map::{Configuration, Map, Member};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_DATA_DIRECTORY, Present};
-use farline_protocol::model::stop::{Bequest, Dismissal, StopStep};
+use farline_protocol::model::reach::Origin;
+use farline_protocol::model::stop::{Bequest, Dismissal, StopStep, Will};
 use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use serde::Serialize;
@@ -82,6 +83,11 @@ fn carry_out(
     observe(Progress { stage: "ending", done_bytes: 0, total_bytes: 0 });
     let handover = crate::etcd::await_handovers(name, &client.description().map);
     let answering = answering_nodes(client)?;
+    let description = client.description();
+    let ended = description.map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining);
+    let bequest = bequest(description, &Vec::from_iter(ended.cloned()), checkpoint.as_ref());
+    let will = draw_up(description, attempt, bequest, present);
+    saved::record_will(client, will.clone());
     order(client, StopStep::Finish(saved.cut)).map_err(|error| match error {
         Error::Unknown { .. } => {
             Error::Partial(format!("all was saved, and the nodes may be ending: {error}"))
@@ -92,9 +98,7 @@ fn carry_out(
     observe(Progress { stage: "leaving", done_bytes: 0, total_bytes: 0 });
     dismiss(client, name, &map, &answering, Dismissal { attempt, saved })?;
     let members = map.members.iter().map(|member| member.address);
-    let ended = map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining);
-    let bequest = bequest(client.description(), &Vec::from_iter(ended.cloned()), checkpoint.as_ref());
-    let clearing = clear_map(client, &map, bequest, present);
+    let clearing = clear_map(client, &map, will);
     // No cut has recorded the stop, and a node that has fallen silent may only be cut off.
     if let Err(error) = &clearing
         && !map.makes_cuts()
@@ -257,25 +261,54 @@ fn dismiss(
     }
 }
 
-/// Lets the nodes that are started next found a cluster, on whichever machines. If there is a checkpoint, that cluster
-/// takes no other tables in place of the restore's.
-fn clear_map(client: &Client, last: &Map, bequest: Bequest, present: Present) -> Result<()> {
-    // The nodes may have set one another aside as they ended. But without cuts, only those that were reached know of the stop.
-    let surveyed = if last.makes_cuts() { Surveyed::History(last) } else { Surveyed::Map(last) };
-    let is_untouched = bequest.checkpoint.is_none() && resume::is_untouched(client.description());
-    bootstrap::clear(&mut client.config_store(), surveyed, &mut false, |before, next| {
-        // A cluster that is stopped before it has been restored passes on what it was left.
-        let inherited = before.stopped.filter(|it| is_untouched && it.checkpoint.is_some());
-        next.is_for_restore = next.stopped.insert(inherited.unwrap_or(bequest.clone())).checkpoint.is_some()
-            || (is_untouched && before.is_for_restore);
+/// What the stop leaves, given what the store holds. If there is a checkpoint, the next cluster takes no other tables in
+/// place of the restore's.
+fn draw_up(
+    description: &ClientMetadata,
+    attempt: JobId,
+    bequest: Bequest,
+    present: Present,
+) -> impl Fn(&Configuration) -> Will + Clone + use<> {
+    let origin = Origin { cluster: description.map.cluster, history: description.map.history };
+    let is_untouched = bequest.checkpoint.is_none() && resume::is_untouched(description);
+    move |before| {
         // The store may have been away until now.
-        next.saved = match bequest.checkpoint {
+        let saved = match bequest.checkpoint {
             Some(_) => bequest.saved(),
             None if is_untouched => before.saved,
             None => saved::once_emptied(before.saved, present),
         };
+        // A cluster that is stopped before it has been restored passes on what it was left.
+        let inherited = before.stopped.clone().filter(|it| is_untouched && it.checkpoint.is_some());
+        let bequest = inherited.unwrap_or(bequest.clone());
+        let is_for_restore = bequest.checkpoint.is_some() || (is_untouched && before.is_for_restore);
+        Will { attempt, origin, is_final: false, bequest, is_for_restore, saved }
+    }
+}
+
+/// Lets the nodes that are started next found a cluster, on whichever machines.
+fn clear_map(client: &Client, last: &Map, will: impl Fn(&Configuration) -> Will) -> Result<()> {
+    // The nodes may have set one another aside as they ended. But without cuts, only those that were reached know of the stop.
+    let surveyed = if last.makes_cuts() { Surveyed::History(last) } else { Surveyed::Map(last) };
+    let mut store = client.config_store();
+    let clearing = bootstrap::clear(&mut store, surveyed, &mut false, |before, next| {
+        *next = before.left_by(will(&before));
         Ok(())
+    });
+    // Others carry out the will if the command takes long.
+    let is_done =
+        |(_, it): (_, Configuration)| it.stopped.is_some() && surveyed::forerunner(&it) == Some(last.cluster);
+    clearing.or_else(|error| {
+        bootstrap::read_configuration(&mut store).is_ok_and(is_done).then_some(()).ok_or(error)
     })
+}
+
+/// Clears the map, if a stop has ended its nodes and has not done so.
+pub fn carry_out_will(cluster: &ClusterName) -> Result<()> {
+    let mut store = cluster.config_store();
+    let (version, stored) = bootstrap::read_configuration(&mut store)?;
+    let Some(will) = stored.final_will() else { return Ok(()) };
+    bootstrap::swap(&mut store, version, &stored.left_by(will.clone())).map(drop)
 }
 
 /// What the configuration store says of the end of a node.

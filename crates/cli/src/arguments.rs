@@ -4,7 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use farline_admin::local::Plan;
 use farline_transport::Disorder;
 use farline_workers::println;
@@ -97,15 +97,39 @@ pub struct Tuning {
     // It puts every update on three disks a moment after it is acknowledged, which is what a recovery from a power cut
     // will start from. It is off and hidden because nothing comes back from the log yet, so it only costs processor time
     // and disk (journal/redo-log.md). Give it to test or to measure the log, and check that with `verify --disks`.
-    /// Keep a redo log in this directory. `up` gives each node a directory within it
-    #[arg(long, value_name = "DIRECTORY", hide = true, value_parser = parse_full_path)]
-    pub redo: Option<PathBuf>,
+    /// Keep a redo log: on for one in the data directory, off, or another directory. `up` gives each node a directory
+    /// within that
+    #[arg(long, value_name = "on|off|DIRECTORY", default_value = "off", hide = true, value_parser = parse_redo)]
+    pub redo: Redo,
+}
+
+/// Where a node keeps its redo log.
+#[derive(Clone, PartialEq)]
+pub enum Redo {
+    Off,
+    InData,
+    In(PathBuf),
+}
+
+impl Redo {
+    /// What `up` passes on to one of its nodes.
+    pub fn for_node(&self, number: usize) -> Option<PathBuf> {
+        match self {
+            Redo::Off => None,
+            Redo::InData => Some("on".into()),
+            Redo::In(path) => Some(path.join(format!("node-{number}"))),
+        }
+    }
 }
 
 /// `start` remembers its options, and may be run from elsewhere the next time.
-fn parse_full_path(text: &str) -> Result<PathBuf> {
-    anyhow::ensure!(text.starts_with('/'), "give the full path, which begins with /");
-    Ok(text.into())
+fn parse_redo(text: &str) -> Result<Redo> {
+    Ok(match text {
+        "off" => Redo::Off,
+        "on" => Redo::InData,
+        _ if text.starts_with('/') => Redo::In(text.into()),
+        _ => bail!("say on or off, or give the full path, which begins with /"),
+    })
 }
 
 /// Zero stands for never.

@@ -11,11 +11,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use farline_admin::local::{ClusterDirectory, Plan};
 use farline_config::ClusterName;
-use farline_node::{LogQueue, Scheduling};
+use farline_node::{LogQueue, REDO_FOLDER, Scheduling};
 use signal_hook::consts::{SIGHUP, SIGXCPU};
 use tracing_subscriber::EnvFilter;
 
-use crate::arguments::{Tuning, parse_bytes, resolve};
+use crate::arguments::{Redo, Tuning, parse_bytes, resolve};
 use crate::cluster::ClusterArguments;
 
 /// How often a node checks whether its cluster's directory is still there.
@@ -133,6 +133,11 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
         interval: settings.tuning.checkpoint_every,
         take: farline_admin::take_scheduled_checkpoint,
     };
+    let redo = match settings.tuning.redo {
+        Redo::Off => None,
+        Redo::InData => Some(arguments.data.as_ref().context("a redo log needs --data")?.join(REDO_FOLDER)),
+        Redo::In(path) => Some(path),
+    };
     farline_node::run(farline_node::Options {
         cluster,
         listen: arguments.listen,
@@ -147,7 +152,7 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
         agent_threads: settings.agent_threads.map(usize::from),
         disorder: settings.tuning.disorder,
         data: arguments.data,
-        redo: settings.tuning.redo,
+        redo,
         scheduling: Some(scheduling).filter(|it| !it.interval.is_zero()),
         metrics: settings.metrics,
     })

@@ -36,8 +36,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         waits_for_all: wait_for_all,
         ..Plan::default()
     };
-    let site =
-        |node| Site { redo: redo.as_ref().map(|it| it.join(format!("node-{node}"))), ..Site::default() };
+    let site = |node| Site { redo: redo.for_node(node), ..Site::default() };
     let cluster = LocalCluster::start_at(&this_program()?, cluster.directory()?, plan, site)?;
     println!("{nodes} nodes are serving at {0}; `farline down --cluster {0}` stops them", cluster.name());
     if !ClusterDirectory::new(cluster.name().as_ref()).checkpoints()?.is_empty()

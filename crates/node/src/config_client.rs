@@ -40,14 +40,19 @@ impl ConfigClient {
     ) -> std::io::Result<ConfigClient> {
         let ((requests, asked), (response, responses)) = (channel::<Request>(), channel());
         std::thread::Builder::new().name("config-store".into()).spawn(move || {
-            let (mut last, mut has_found_a_value) = (None, false);
+            let (mut last, mut has_found_a_value, mut is_new) = (None, false, true);
             let mut config_store = cluster.name().config_store();
             for Request { value, is_urgent, wants_check, epoch } in asked {
                 if let Whereabouts::Directory(_) = cluster {
                     config_store = cluster.name().config_store();
                 }
                 config_store.set_patient(!is_urgent);
-                let result = exchange(&mut config_store, &mut last, value.as_deref(), epoch);
+                let mut result = exchange(&mut config_store, &mut last, value.as_deref(), epoch);
+                // A node that has started after a stop does what the command has left undone.
+                while let Some(left) = result.as_ref().ok().filter(|_| is_new).and_then(left_by_stop) {
+                    result = exchange(&mut config_store, &mut last, Some(&left), epoch);
+                }
+                is_new &= result.is_err();
                 has_found_a_value |= last.is_some();
                 let _node_may_be_gone = response.send(match result {
                     Ok(configuration) => {
@@ -91,6 +96,10 @@ impl ConfigClient {
     pub fn failure(&self) -> Option<&String> {
         self.failures.iter().flatten().next()
     }
+}
+
+fn left_by_stop(stored: &Configuration) -> Option<Configuration> {
+    stored.final_will().map(|will| stored.left_by(will.clone()))
 }
 
 fn as_check(found: Break) -> StoreCheck {

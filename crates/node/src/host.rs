@@ -1,5 +1,6 @@
 //! The node's own thread: it feeds the state machine, and carries out what that asks for.
 
+use crate::attestation::Attestation;
 use crate::budget::Budget;
 use crate::checkpoint_store::{CheckpointStore, Scheduling};
 use crate::config_client::ConfigClient;
@@ -178,7 +179,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         memory: memory.clone(),
         guide: Guide::new(cluster.name()),
         node: Node::new(me, settings, memory),
-        config_client: ConfigClient::start(cluster, continuity, waker)?,
+        config_client: ConfigClient::start(cluster.clone(), continuity, waker)?,
+        cluster,
         prefaulter: Prefaulter::start()?,
         checkpoint_store,
         redo_log,
@@ -222,6 +224,7 @@ struct Host {
     knocks: Knocks,
     knocker: Knocker,
     config_client: ConfigClient,
+    cluster: Whereabouts,
     lookout: Lookout,
     map_note: Option<MapNote>,
     termination: Option<Termination>,
@@ -242,6 +245,7 @@ impl Host {
         let (origin, mut outbox) = (Instant::now(), Outbox::default());
         self.node.set_live_clock(move || origin.elapsed());
         let (mut denials, mut trailing_log) = (Denials::default(), TrailingLog::default());
+        let mut attestation = None;
         loop {
             self.responses_in_turn = 0;
             let has_more_rpcs = self.take_rpcs();
@@ -258,8 +262,13 @@ impl Host {
             self.redo_log.iter().zip(self.node.feed()).for_each(|(log, feed)| log.collect(feed));
             self.leave_word();
             self.lookout.confer(&mut self.node);
+            if let Some(attempt) = self.node.final_stop().filter(|_| self.node.watched().is_some()) {
+                attestation.get_or_insert_with(|| Attestation::begin(self.cluster.name(), attempt));
+            }
             while let Some(effect) = self.node.next_effect() {
                 if self.carry_out(effect).is_break() {
+                    drop(self);
+                    attestation.into_iter().for_each(Attestation::finish);
                     return Ok(());
                 }
             }

@@ -2,6 +2,7 @@
 
 pub mod machine;
 
+mod attestation;
 mod budget;
 mod checkpoint_store;
 mod config_client;
@@ -26,5 +27,5 @@ pub use checkpoint_store::{Scheduling, confirmed_checkpoints, is_directory, remo
 pub use host::{Options, run};
 pub use log_queue::LogQueue;
 pub use predecessor::listen;
-pub use redo::{HeldFiles, RedoDirectory};
+pub use redo::{HeldFiles, REDO_FOLDER, RedoDirectory};
 pub use termination::Termination;

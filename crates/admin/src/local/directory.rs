@@ -76,6 +76,7 @@ impl ClusterDirectory {
 
         // The checkpoints stay, and so does the store's word on which of them is the last.
         let store = || ClusterName::Directory(self.path.clone()).config_store();
+        let _there_may_be_no_store = crate::carry_out_will(&ClusterName::Directory(self.path.clone()));
         let Configuration { saved, stopped, opened, .. } =
             read_configuration(&mut store()).unwrap_or_default().1;
         let stopped = stopped.filter(|_| opened.is_none());

@@ -33,6 +33,8 @@ const RESTING_INTERVAL: Duration = Duration::from_secs(5);
 const RESTART_GAPS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(16)];
 /// How long etcd stays for a stop that has yet to clear the map. That waits for every node to free its memory.
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
+/// After so long it clears the map itself, since the command may have died.
+const WILL_DELAY: Duration = Duration::from_secs(3);
 /// How long it stays afterwards, so that the other machines see that too.
 const LINGER: Duration = Duration::from_secs(1);
 /// Without a quorum for so long, the others are taken to have seen it and gone.
@@ -223,7 +225,12 @@ fn await_parting(plan: &Plan) -> Parting {
     let (started, mut heard) = (Instant::now(), Instant::now());
     while started.elapsed() < STOP_TIMEOUT && heard.elapsed() < QUORUM_TIMEOUT {
         match farline_admin::parting(&plan.cluster(), plan.endpoint(0)) {
-            Ok(Parting::Pending) => heard = Instant::now(),
+            Ok(Parting::Pending) => {
+                heard = Instant::now();
+                if started.elapsed() > WILL_DELAY {
+                    let _it_is_tried_again = farline_admin::carry_out_will(&plan.cluster());
+                }
+            }
             Ok(parting) => {
                 tracing::info!(?parting, "the node has ended for good");
                 // The Slurm script takes this line, and nothing less, as proof of a stop that it did not make.

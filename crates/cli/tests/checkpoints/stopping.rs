@@ -22,7 +22,7 @@ use crate::common::{
     FARLINE, Sandbox, calm_map, fail, json, run_again, signal, stop, succeed, this_test, wait_until,
 };
 use crate::etcd_server::EtcdServer;
-use crate::lab::{Lab, create_tables};
+use crate::lab::{Lab, create_tables, interrupt};
 
 const WRITERS: u64 = 4;
 
@@ -117,11 +117,7 @@ fn a_client_that_outlives_a_stop_is_told_so_and_whether_it_has_lost_anything() {
     last.read(&table, &[0]).unwrap();
     succeed(&mut lab.farline("stop"));
 
-    // `up` would make a new secret.
-    let plan = Plan { nodes: 3, ..Plan::default() };
-    let mut nodes = LocalCluster::attach(FARLINE.as_ref(), lab.name().as_ref(), plan).unwrap();
-    (0..3).for_each(|node| fs::rename(lab.disk(node), lab.disk(node + 3)).unwrap());
-    (0..3).for_each(|_| _ = nodes.add_node().unwrap());
+    let mut nodes = start_again_by_hand(&lab);
     nodes.wait_until_serving().unwrap();
     succeed(&mut lab.farline("restore"));
     let result = last.update(update);
@@ -246,6 +242,31 @@ fn once_the_end_is_decided_the_nodes_need_no_command() {
     let saved: StateId = lab.full_checkpoint().parse().unwrap();
     client.command(Command::Stop(attempt, StopStep::Finish(saved.cut))).unwrap();
     wait_until("all have ended", || lab.sandbox.processes().is_empty());
+}
+
+/// Bug 384.
+#[test]
+fn a_stop_whose_command_dies_as_the_nodes_end_leaves_what_any_other_does() {
+    let lab = Lab::new(3);
+    let expected = counts_after(&lab.name(), || {
+        interrupt("leaving", |observe| farline_admin::stop(&lab.name(), KEEP, observe));
+    });
+    wait_until("all have ended", || lab.sandbox.processes().is_empty());
+    assert!(lab.has_map());
+    let mut nodes = start_again_by_hand(&lab);
+    nodes.wait_until_serving().unwrap();
+    assert!(farline_admin::awaited(&mut lab.client()).unwrap().is_some_and(|it| it.checkpoint.is_some()));
+    succeed(&mut lab.farline("restore"));
+    assert_eq!(counts(&lab.name()), expected);
+}
+
+/// Three nodes on the same disks. `up` would make a new secret, and a new store.
+fn start_again_by_hand(lab: &Lab) -> LocalCluster {
+    let plan = Plan { nodes: 3, ..Plan::default() };
+    let mut nodes = LocalCluster::attach(FARLINE.as_ref(), lab.name().as_ref(), plan).unwrap();
+    (0..3).for_each(|node| fs::rename(lab.disk(node), lab.disk(node + 3)).unwrap());
+    (0..3).for_each(|_| _ = nodes.add_node().unwrap());
+    nodes
 }
 
 /// Nodes as on separate machines, which get other addresses each time.

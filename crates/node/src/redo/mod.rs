@@ -13,6 +13,9 @@ use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Instant;
 
+/// Where a redo log is kept within a data directory.
+pub const REDO_FOLDER: &str = "redo";
+
 /// The feed bounds what its parcels take, and there is a report only when something has changed.
 pub struct RedoLog {
     parcels: Sender<Parcel>,

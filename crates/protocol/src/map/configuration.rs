@@ -6,7 +6,7 @@ use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::model::job::Saved;
 use crate::model::metadata::Cut;
-use crate::model::stop::{Bequest, Resumption};
+use crate::model::stop::{Bequest, Resumption, Will};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -153,6 +153,9 @@ pub struct Configuration {
     pub is_for_restore: bool,
     /// What the cluster before this one has left, if a stop ended it.
     pub stopped: Option<Bequest>,
+    /// What the last attempt at a stop of this cluster would leave.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub will: Option<Will>,
     /// The last try at bringing that back unasked.
     pub resumption: Option<Resumption>,
     /// What this cluster has last saved or restored, or else the one before it.
@@ -193,11 +196,25 @@ impl Configuration {
             roll_call: None,
             opened: None,
             stopped: None,
+            will: None,
             resumption: None,
             given_up: self.giving_up(false),
             is_in_doubt: false,
             ..self.clone()
         }
+    }
+
+    /// The same, once a stop has ended the nodes.
+    pub fn left_by(&self, Will { bequest, is_for_restore, saved, .. }: Will) -> Configuration {
+        Configuration { stopped: Some(bequest), is_for_restore, saved, ..self.cleared(None) }
+    }
+
+    /// The will of a stop that has ended the nodes of its map, and has yet to clear that.
+    pub fn final_will(&self) -> Option<&Will> {
+        let map = self.map().filter(|_| !self.is_in_doubt)?;
+        self.will
+            .as_ref()
+            .filter(|it| it.is_final && (it.origin.cluster, it.origin.history) == (map.cluster, map.history))
     }
 
     /// The same, where no operator has asked for it, since the cluster seems never to have had a table.

@@ -40,6 +40,9 @@ pub const RESERVATION_LEASE: Duration = Duration::from_secs(120);
 /// The attempt of a restore that has founded the cluster, and given no order yet.
 pub(crate) const AWAITED: JobId = JobId(0);
 
+/// Why a node has given up a scan. A disk that stalls for a few seconds under load is enough.
+pub const OVERTAKEN_BY_UPDATES: &str = "records changed faster than this node could save their old versions";
+
 /// Names one committed state, and the checkpoint that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StateId {

@@ -1,10 +1,12 @@
 //! A stop: the cluster refuses changes, a checkpoint is taken, and only then do the nodes end.
 //!
 //! The refusal is in the metadata, so it outlasts a failover. It is a lease, so it ends soon after its command does.
-//! The decision to end is in the metadata too, so the nodes carry it out whatever becomes of the command.
+//! The decision to end is in the metadata too, so the nodes carry it out whatever becomes of the command. So they do its
+//! [`Will`], which is in the configuration store by then.
 
 use crate::model::ids::{CutNumber, Epoch, JobId};
 use crate::model::job::{Saved, StateId};
+use crate::model::reach::Origin;
 use serde::{Deserialize, Serialize};
 
 /// Why updates are refused.
@@ -60,6 +62,24 @@ impl Bequest {
             .as_ref()
             .map_or(Some(Saved::NoTables), |name| name.parse().ok().map(Saved::Checkpoint))
     }
+}
+
+/// What a stop is about to leave in the configuration store. Its command records this before the nodes are told to end,
+/// so that the next start finds the same whenever the command dies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Will {
+    /// The stop.
+    pub attempt: JobId,
+    /// The cluster and history that it ends.
+    pub origin: Origin,
+    /// Whether a witness has applied the decision to end. Until then updates may be let in again, and it counts for nothing.
+    pub is_final: bool,
+    /// What the next cluster is left.
+    pub bequest: Bequest,
+    /// Whether that cluster's first tables must be a restore's.
+    pub is_for_restore: bool,
+    /// What a restore should find.
+    pub saved: Option<Saved>,
 }
 
 /// One machine's try at restoring a [`Bequest`]. The others wait for as long as it changes.

@@ -19,6 +19,10 @@ pub struct Ending {
 
 impl Ending {
     pub fn drive(&mut self, shared: &mut Shared, replica: &Replica, outbox: &mut Outbox) {
+        // It may have given up its metadata by now, if the map has been cleared already.
+        if self.since.is_some_and(|since| shared.is_due(since + STOP_LINGER)) {
+            return end(shared);
+        }
         let Some((map, metadata)) = replica.map().zip(replica.metadata()) else { return };
         let Some(stop) = metadata.stop.filter(|stop| stop.is_final) else { return };
         let since = *self.since.get_or_insert(shared.now);
@@ -32,9 +36,7 @@ impl Ending {
                 outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &request);
             }
         }
-        if shared.is_due(since + STOP_LINGER) {
-            end(shared);
-        }
+        shared.is_due(since + STOP_LINGER);
     }
 }
 

@@ -40,7 +40,7 @@ use crate::Time;
 use crate::map::{Configuration, Map, Member, Opened};
 use crate::model::activity::{Activity, Totals};
 use crate::model::durability::{DiskState, Durability};
-use crate::model::ids::{CutNumber, Epoch};
+use crate::model::ids::{CutNumber, Epoch, JobId};
 use crate::model::job::{DISCARDED, Present, Progress, RESTORING};
 use crate::model::metadata::Metadata;
 use crate::model::stop::STOPPING;
@@ -174,6 +174,11 @@ impl Node {
         let is_witness =
             |map: &Map| map.witnesses().iter().any(|it| map.members[it.index()].id == self.shared.me.id);
         self.replica.opened.as_ref().filter(|opened| is_witness(&opened.map))
+    }
+
+    /// The stop whose decision to end it has applied.
+    pub fn final_stop(&self) -> Option<JobId> {
+        self.replica.metadata()?.stop.filter(|stop| stop.is_final).map(|stop| stop.attempt)
     }
 
     /// Whether it is one of the many nodes of a large cluster on whose reads of the configuration store no failover waits.

@@ -6,7 +6,7 @@
 
 use crate::map::Losses;
 use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
-use crate::model::job::{Digest, StateId};
+use crate::model::job::{Digest, OVERTAKEN_BY_UPDATES, StateId};
 use crate::model::rescued::Rescued;
 use crate::model::slot::{self, STAMP_WORD};
 use crate::model::table::{Shape, TableEntry};
@@ -74,7 +74,7 @@ impl Handover {
             return None;
         }
         if pile.words.len() + 2 + slot.len() > self.words_max {
-            pile.end("records changed faster than this node could save their old versions");
+            pile.end(OVERTAKEN_BY_UPDATES);
             return None;
         }
         pile.words.extend([table.0.into(), offset]);
