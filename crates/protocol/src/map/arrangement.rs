@@ -18,9 +18,6 @@ pub(super) const GOING_ROUND_FROM_MACHINES: usize = 8;
 const MACHINES_PER_LAGGING: usize = 3;
 /// How many witnesses it then has. Any three of them meet any other three, and are left after any two crashes.
 pub(super) const WITNESSES_MAX: usize = 2 * COPIES - 1;
-/// Two words let a lock go round a slow replica (journal/two-words.md). It is off until the writers and the combiner both
-/// count them, since neither would keep the other out.
-const TWO_WORDS: bool = false;
 
 /// One life of one node, as it describes itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -237,7 +234,7 @@ impl Map {
     #[inline]
     pub fn lockers(&self, shard: ShardId) -> &[MemberIndex] {
         let Placement { holders, since, .. } = self.placement(shard);
-        let has_three = TWO_WORDS && self.five_witnesses.is_some() && since.len() == COPIES;
+        let has_three = self.five_witnesses.is_some() && since.len() == COPIES;
         &holders[..if has_three { COPIES } else { 1 }]
     }
 

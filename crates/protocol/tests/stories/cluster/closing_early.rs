@@ -48,7 +48,8 @@ impl Story {
         rig.add(table);
         rig.run(10);
         let others = Vec::from_iter((1..=NODES).filter(|node| !rig.witnesses().contains(node)));
-        let id = (0..RECORDS).find(|&id| holders(&rig, table, id)[0] == others[0]).expect("it leads a shard");
+        let suits = |replicas: Vec<u16>| replicas[0] == others[0] && replicas[1] != rig.witnesses()[0];
+        let id = (0..RECORDS).find(|&id| suits(holders(&rig, table, id))).expect("it leads a shard");
         Story { rig, table, others, id }
     }
 
@@ -66,6 +67,15 @@ impl Story {
 
     fn let_the_primary_lag(&mut self) {
         self.let_lag(&[self.others[0]]);
+    }
+
+    /// The two replicas whose words a writer asks for first. They make the lock between them.
+    fn lockers(&self) -> Vec<u16> {
+        holders(&self.rig, self.table, self.id)[..2].to_vec()
+    }
+
+    fn let_the_lockers_lag(&mut self) {
+        self.let_lag(&self.lockers());
     }
 
     pub fn is_done_within(&mut self, milliseconds: u64) -> bool {
@@ -316,10 +326,10 @@ fn no_cut_closes_while_more_than_a_third_lag() {
     assert!(story.is_done_within(PROMPT_MS));
 }
 
-/// The primary still has the lock of the first update, and the record as it was before that.
+/// The primary and the second replica still have the lock of the first update, and the record as it was before that.
 fn a_primary_that_lags_is_no_ground_for_a_refusal() {
     let mut story = Story::under_one_map();
-    story.let_the_primary_lag();
+    story.let_the_lockers_lag();
     let set = |story: &Story, value| story.step(Action::Plain(Change::Set), value);
     story.submit(first, &[set(&story, 5)]);
     story.await_commit_of(first);
@@ -356,15 +366,19 @@ fn the_lock_of_an_evicted_writer_stands_until_its_primary_has_caught_up() {
     story.submit(Rig::neighbour, &[add]);
     story.await_commit_of(Rig::neighbour);
     story.rig.run(PROMPT_MS);
-    story.let_the_primary_lag();
+    story.let_the_lockers_lag();
     story.submit(first, &[add]);
     story.await_commit_of(first);
     let (cluster, previous) = (story.rig.map().cluster, Some(Incarnation(1)));
     let sequencer = story.rig.witnesses()[0];
     story.rig.send_stray(sequencer, Request::Command(Command::Join { cluster, previous, forget: None }));
     story.rig.run(PROMPT_MS);
+    // The third replica's word would come with a newer copy.
+    let third = holders(&story.rig, story.table, story.id)[2];
+    story.rig.hold(move |it| it.to == third && it.is_swap());
     story.submit(Rig::neighbour, &[add]);
     story.rig.run(300);
+    story.rig.release();
     story.let_lag(&[]);
     story.await_commit_of(Rig::neighbour);
     story.rig.run(PROMPT_MS);
@@ -374,19 +388,19 @@ fn the_lock_of_an_evicted_writer_stands_until_its_primary_has_caught_up() {
 /// The second and the third update each find the lock of the one before, and go to the combiner.
 fn the_combiner_takes_no_word_of_its_own_on_a_primary_that_lags_for_the_lock() {
     let mut story = Story::under_one_map();
-    let (add, primary) = (story.step(Action::Plain(Change::AddInteger), 1), story.others[0]);
-    story.let_the_primary_lag();
+    let (add, lockers) = (story.step(Action::Plain(Change::AddInteger), 1), story.lockers());
+    story.let_the_lockers_lag();
     story.submit(first, &[add]);
     story.await_commit_of(first);
     story.submit(first, &[add]);
     story.rig.run(PROMPT_MS);
     let is_combiners = |cut: &Cut| cut.advances.iter().any(|it| it.writer_id == COMBINER_ID);
     story.rig.hold(move |it| {
-        it.to == primary && matches!(it.request(), Some(Request::Apply(it)) if is_combiners(&it.cut))
+        lockers.contains(&it.to) && matches!(it.request(), Some(Request::Apply(it)) if is_combiners(&it.cut))
     });
     story.let_lag(&[]);
     story.await_commit_of(first);
-    story.let_the_primary_lag();
+    story.let_the_lockers_lag();
     story.rig.run(300);
     story.submit(first, &[add]);
     story.rig.run(300);

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 /// The client's number.
 pub const CLIENT: u16 = 0;
-const NEIGHBOUR: u16 = u16::MAX - 1;
+pub const NEIGHBOUR: u16 = u16::MAX - 1;
 
 pub enum Body {
     Rpc(Box<Request>),
@@ -45,6 +45,12 @@ impl Message {
         let reads_slots =
             |verb: outbox::Verb| verb.region.0 >= FIRST_TABLE.0 && matches!(verb.action, Action::Read { .. });
         self.from != CLIENT && outbox::parse(words).flatten().all(reads_slots)
+    }
+
+    /// Whether it takes lock words, or gives them back.
+    pub fn is_swap(&self) -> bool {
+        let Body::Verbs(_, words) = &self.body else { return false };
+        outbox::parse(words).flatten().any(|verb| matches!(verb.action, Action::CompareAndSwap { .. }))
     }
 
     /// Where in a table it begins to read, if it is part of one node's copying from another.
