@@ -27,6 +27,7 @@ mod disks;
 mod drain;
 mod etcd;
 mod jobs;
+mod recover;
 mod remnants;
 mod repair;
 mod restore;
@@ -54,6 +55,8 @@ pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Tota
 pub use farline_protocol::model::damaged::is_copy as is_damaged_copy;
 pub use farline_protocol::model::durability::{Durability, TroubledDisk};
 pub use jobs::Progress;
+#[doc(hidden)]
+pub use recover::{Phase, Prospect, Recover, Recovered, prospect, recover};
 pub use remnants::PerhapsOld;
 pub use repair::{Repair, StoreState, repair};
 pub use restore::table::{RestoreTable, restore_table};

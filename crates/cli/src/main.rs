@@ -24,6 +24,7 @@ mod louvain;
 mod node;
 mod progress;
 mod reaper;
+mod recover;
 mod repair;
 mod restore;
 mod safety;
@@ -91,6 +92,9 @@ enum Command {
     Salvage(salvage::Arguments),
     /// Keep the records after the configuration store went back or was emptied, if `status` asks for it
     Repair(repair::Arguments),
+    /// Bring the cluster back from its redo logs, if it does not come back by itself
+    #[command(hide = true)]
+    Recover(recover::Arguments),
     /// Compare all replicas at one committed state
     Verify(verify::Arguments),
     /// Move a node's shards to the others, and wait until it has left
@@ -154,6 +158,7 @@ impl Command {
             | Command::Export(_)
             | Command::Stop(_)
             | Command::Restore(_)
+            | Command::Recover(_)
             | Command::Drain(_)
             | Command::Discard(_)
             | Command::Secret(_) => true,
@@ -184,6 +189,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(arguments) => restore::run(arguments),
         Command::Salvage(arguments) => salvage::run(arguments),
         Command::Repair(arguments) => repair::run(arguments),
+        Command::Recover(arguments) => recover::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Drain(arguments) => drain::run(arguments),
         Command::Louvain(arguments) => louvain::run(Method::Louvain, arguments),

@@ -6,13 +6,13 @@ use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use farline::Options;
 use farline::rpc::Rpc;
-use farline_admin::{Awaited, NodeStatus, Repair, Status};
+use farline_admin::{Awaited, NodeStatus, Prospect, Repair, Status};
 use farline_graph::{Run, Standing};
 use farline_workers::println;
 use serde::Serialize;
 
 use crate::arguments::Reporting;
-use crate::{awaited, durability, safety, salvage};
+use crate::{awaited, durability, recover, safety, salvage};
 
 /// Twice what a failover may take.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,6 +27,9 @@ struct Report {
     runs: Vec<Standing>,
     /// What the tables wait for, if they are due back from a checkpoint.
     awaited: Option<Awaited>,
+    /// How it stands with coming back from the redo logs, if it needs to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    recovery: Option<Prospect>,
 }
 
 pub fn run(arguments: Reporting) -> Result<()> {
@@ -36,7 +39,10 @@ pub fn run(arguments: Reporting) -> Result<()> {
     let store = arguments.cluster.required()?.config_store();
     let print = |status: Status, runs, awaited, offer: Option<String>| {
         let status = Status { etcd: status.etcd.or_else(|| store.health()), ..status };
-        arguments.print(&Report { status, runs, awaited }, |report| {
+        let is_blocked =
+            status.outage.is_some() || status.nodes.iter().any(|it| it.activity.obstacle.is_some());
+        let recovery = is_blocked.then(|| farline_admin::prospect(&cluster)).flatten();
+        arguments.print(&Report { status, runs, awaited, recovery }, |report| {
             print_table(report, &cluster, offer.as_deref())
         })
     };
@@ -47,6 +53,7 @@ pub fn run(arguments: Reporting) -> Result<()> {
         let status = survey().inspect_err(|_| {
             let state = farline_admin::repair(&cluster, Repair::default());
             state.into_iter().flat_map(|it| it.store_trouble).for_each(|trouble| eprintln!("{trouble}"));
+            farline_admin::prospect(&cluster).inspect(|it| eprintln!("{}", recover::explain(it, &cluster)));
         })?;
         // With no member left, only a cluster that never served begins again by itself.
         if status.outage.as_ref().is_some_and(|it| it.restarted.len() == status.nodes.len())
@@ -72,7 +79,7 @@ pub fn run(arguments: Reporting) -> Result<()> {
     }
 }
 
-fn print_table(Report { status, runs, awaited }: &Report, cluster: &str, offer: Option<&str>) {
+fn print_table(Report { status, runs, awaited, recovery }: &Report, cluster: &str, offer: Option<&str>) {
     let health = match status.short_shards {
         0 => "every shard has three complete replicas".to_owned(),
         short => format!("{short} shards have fewer than three complete replicas"),
@@ -98,7 +105,9 @@ fn print_table(Report { status, runs, awaited }: &Report, cluster: &str, offer: 
     }
     status.durability.iter().flat_map(durability::describe).for_each(|line| println!("redo log: {line}"));
     safety::describe(&status.checkpoint).iter().for_each(|line| println!("checkpoints: {line}"));
-    if let Some(outage) = &status.outage {
+    if let Some(prospect) = recovery {
+        println!("{}", recover::explain(prospect, cluster));
+    } else if let Some(outage) = &status.outage {
         println!("{}", safety::explain(outage, &status.checkpoint, cluster));
     } else if let Some(awaited) = awaited {
         println!("{}", awaited::explain(awaited, status.checkpoint.last.as_ref(), cluster));

@@ -1,11 +1,13 @@
 //! `farline up`: starts a cluster of separate processes on this machine, and leaves it running.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use farline::rpc::Rpc;
 use farline_admin::local::{ClusterDirectory, LocalCluster, Plan, Site};
 use farline_workers::println;
 
 use crate::arguments::{Tuning, parse_bytes};
 use crate::cluster::{ClusterArguments, this_program};
+use crate::recover;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,9 +39,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ..Plan::default()
     };
     let site = |node| Site { redo: redo.for_node(node), ..Site::default() };
-    let cluster = LocalCluster::start_at(&this_program()?, cluster.directory()?, plan, site)?;
+    let mut cluster = LocalCluster::launch_at(&this_program()?, cluster.directory()?, plan, site)?;
+    if let Some(prospect) = cluster.wait_until_settled()? {
+        let advice = recover::explain(&prospect, cluster.name());
+        // The command that it advises needs them.
+        cluster.detach();
+        bail!("the nodes are running, but {advice}");
+    }
     println!("{nodes} nodes are serving at {0}; `farline down --cluster {0}` stops them", cluster.name());
     if !ClusterDirectory::new(cluster.name().as_ref()).checkpoints()?.is_empty()
+        && has_no_tables(cluster.name())
         && !farline_admin::has_nothing_to_restore(&cluster.name().parse()?)
     {
         println!(
@@ -49,4 +58,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     cluster.detach();
     Ok(())
+}
+
+fn has_no_tables(cluster: &str) -> bool {
+    farline::Client::connect(cluster).is_ok_and(|client| client.description().tables.is_empty())
 }

@@ -8,7 +8,9 @@ use std::process::Command;
 
 use common::bank::Bank;
 use common::bench::Run;
-use common::{FARLINE, Sandbox, calm_map, connect, fail, json, map, signal, stop, succeed, wait_until};
+use common::{
+    FARLINE, Sandbox, calm_map, complete, connect, fail, json, map, signal, stop, succeed, wait_until,
+};
 use farline_admin::Admin;
 use farline_admin::local::{LocalCluster, Plan, Site};
 use farline_node::RedoDirectory;
@@ -245,4 +247,91 @@ fn sync_returns_when_three_disks_have_a_change_and_says_which_disk_it_waits_for(
         let alone = json(&mut logged.sandbox.farline(&format!("verify --disks disk-{disk}")));
         assert!(alone["cut"].as_u64() >= Some(closed) && records(&alone) == 1000, "{alone}");
     }
+}
+
+impl Logged {
+    /// No node outlives another for long enough to change the map.
+    fn kill_all(&self) {
+        self.pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+        self.pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
+    }
+
+    /// Makes a record that `sync` has confirmed.
+    fn confirm_a_total(&self) {
+        for arguments in ["table create totals --records 1000 total:u64", "update totals 7.total=42", "sync"]
+        {
+            succeed(&mut self.farline(arguments));
+        }
+    }
+
+    /// Waits until `status` offers a recovery, and returns the arguments of that command and all that it has said.
+    fn await_offer(&self) -> (String, String) {
+        let (mut text, command) = (String::new(), "\n  farline recover ");
+        wait_until("status offers a recovery", || {
+            let output = self.farline("status").output().unwrap();
+            text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            text.contains(command)
+        });
+        (format!("recover {}", text.split(command).nth(1).unwrap().lines().next().unwrap()), text)
+    }
+}
+
+#[test]
+fn up_brings_back_all_that_sync_has_confirmed_after_every_node_was_killed_under_load() {
+    let sandbox = Sandbox::new();
+    let up = || succeed(sandbox.farline("up --cluster c --redo").arg(sandbox.path("disks")));
+    let connect = || farline::Client::connect(sandbox.path("c").to_str().unwrap()).unwrap();
+    up();
+    let mut client = connect();
+    Bank::open(&mut client, "bank", 1000);
+    succeed(&mut sandbox.farline("table create totals --records 9 total:u64 --cluster c"));
+    for round in 1..=2 {
+        let bank = Bank::in_table(client.open_table("bank").unwrap());
+        succeed(&mut sandbox.farline("update totals 7.total+=1 --cluster c"));
+        client.sync().unwrap();
+        (0..3000).for_each(|number| client.submit_update(0, bank.update(number)).unwrap());
+        complete(&mut client, 1500);
+        let pids = sandbox.processes();
+        [Signal::STOP, Signal::KILL].into_iter().for_each(|it| pids.iter().for_each(|&pid| signal(pid, it)));
+        wait_until("they have ended", || sandbox.processes().is_empty());
+
+        up();
+        client = connect();
+        let bank = Bank::in_table(client.open_table("bank").unwrap());
+        bank.assert_conserved(&bank.balances(&mut client, None, 0..1000).unwrap());
+        assert_eq!(
+            succeed(&mut sandbox.farline("get totals 7 --cluster c")).trim(),
+            format!("7: total={round}")
+        );
+    }
+    succeed(&mut sandbox.farline("down --cluster c"));
+}
+
+#[test]
+fn without_two_disks_status_names_the_one_command_that_brings_it_back() {
+    let mut logged = Logged::start(5);
+    logged.confirm_a_total();
+    logged.kill_all();
+    [0, 2, 4].into_iter().for_each(|disk| logged.start_node(disk));
+    let mut offer = String::new();
+    wait_until("it misses only two", || {
+        offer = logged.await_offer().0;
+        !offer.contains("--empty")
+    });
+    assert!(succeed(&mut logged.farline(&offer)).contains("3 nodes are serving, with 1 tables"));
+    assert_eq!(succeed(&mut logged.farline("get totals 7")).trim(), "7: total=42");
+    succeed(&mut logged.farline("sync"));
+}
+
+#[test]
+fn while_members_live_status_says_what_a_recovery_and_a_salvage_would_each_lose() {
+    let mut logged = Logged::start(5);
+    logged.confirm_a_total();
+    logged.pids[..3].iter().for_each(|&pid| stop(pid));
+    logged.pids[..3].iter().for_each(|&pid| signal(pid, Signal::KILL));
+    (0..3).for_each(|disk| logged.start_node(disk));
+    let (_, text) = logged.await_offer();
+    assert!(text.contains("may still hold later updates") && text.contains("farline salvage"), "{text}");
+    succeed(&mut logged.farline("recover"));
+    assert_eq!(succeed(&mut logged.farline("get totals 7")).trim(), "7: total=42");
 }

@@ -170,6 +170,9 @@ fn shapes() -> String {
     trace::<crate::wire::tail::TailRequest>(tracer, "TailRequest");
     trace::<crate::wire::tail::TailResponse>(tracer, "TailResponse");
     trace::<crate::wire::message::Distance>(tracer, "Distance");
+    trace::<crate::wire::comeback::Step>(tracer, "Step");
+    trace::<crate::wire::comeback::StepResult>(tracer, "StepResult");
+    trace::<crate::wire::comeback::Phase>(tracer, "Phase");
     trace::<SocketAddr>(tracer, "SocketAddr");
     checks::ARE_SKIPPED.set(false);
     let registry = std::mem::replace(tracer, Tracer::new(TracerConfig::default())).registry();

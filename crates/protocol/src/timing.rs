@@ -229,6 +229,8 @@ pub const FLOOR_LAG: Duration = Duration::from_secs(60);
 pub const FLOOR_STEPS: u32 = 12;
 /// P4: `status` names a disk that is further behind.
 pub const DISK_LAG_MAX: Duration = Duration::from_secs(5);
+/// The leader of a recovery is taken to have gone when it has not called for so long, and so is its operator.
+pub const LEADER_PATIENCE: Duration = SILENCE_LIMIT.saturating_mul(2);
 
 // The budgets.
 

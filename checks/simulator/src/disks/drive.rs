@@ -10,6 +10,7 @@ use crate::diary::Diary;
 use crate::dice::Dice;
 use crate::stage::ProcessId;
 use farline_protocol::Time;
+use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::receipt::DiskId;
 use farline_protocol::redo::{Feed, Label, Writer};
 use std::time::Duration;
@@ -131,7 +132,13 @@ impl Drive {
     }
 
     /// A new process has it. The last one may have died with its machine, or alone.
-    fn start(&mut self, process: ProcessId, plan: DiskPlan, dice: &mut Dice, diary: &mut Diary) {
+    fn start(
+        &mut self,
+        (process, node): (ProcessId, NodeId),
+        plan: DiskPlan,
+        dice: &mut Dice,
+        diary: &mut Diary,
+    ) {
         self.has_betrayed |= self.fate.is_some() || !self.rotten.is_empty();
         self.platter = match self.fate.take().filter(|_| self.thread.is_some()) {
             Some(fate) => {
@@ -148,7 +155,7 @@ impl Drive {
         self.rotten.clear();
         self.thread = Some(Thread {
             process,
-            writer: Writer::new(plan.sizes(), DiskId(dice.u64(..))),
+            writer: Writer::new(plan.sizes(), DiskId(node.0)),
             wake: Time::ZERO,
             busy: None,
         });
@@ -157,13 +164,13 @@ impl Drive {
     /// Follows a turn of its node, whose clock is behind that of the run by the moment of its birth.
     pub fn turn(
         &mut self,
-        (process, feed): (ProcessId, &mut Feed),
+        (process, node, feed): (ProcessId, NodeId, &mut Feed),
         (now, born): (Time, Time),
         plan: DiskPlan,
         (dice, diary): (&mut Dice, &mut Diary),
     ) {
         if self.thread.as_ref().is_none_or(|it| it.process != process) {
-            self.start(process, plan, dice, diary);
+            self.start((process, node), plan, dice, diary);
         }
         let Thread { writer, wake, busy, .. } = self.thread.as_mut().expect("it has just been started");
         if busy.take_if(|(until, _)| *until <= now).is_some() {

@@ -90,7 +90,7 @@ impl World {
             (self.stage.now, self.stage[id].born, disks.drives.entry(host.member.address));
         let tools = (&mut disks.dice, &mut self.stage.diary);
         drive.or_default().turn(
-            (id, host.node.feed().expect("the node keeps a log")),
+            (id, host.member.id, host.node.feed().expect("the node keeps a log")),
             (now, born),
             disks.plan,
             tools,

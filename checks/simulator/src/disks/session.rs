@@ -124,7 +124,15 @@ mod tests {
     fn receipt(carrier: u64) -> Arc<Receipt> {
         let number = ReceiptNumber { history: History::FIRST, epoch: Epoch(1), carrier: CutNumber(carrier) };
         let (roll, former) = (Roll::default(), Roll::default());
-        Arc::new(Receipt { origin: 1, number, claim: Claim::default(), earlier: Vec::new(), roll, former })
+        Arc::new(Receipt {
+            origin: 1,
+            number,
+            claim: Claim::default(),
+            earlier: Vec::new(),
+            foundings: Vec::new(),
+            roll,
+            former,
+        })
     }
 
     /// Offers a receipt, and returns the platter as it was at some moment of writing that.

@@ -17,12 +17,16 @@ use farline_node::{Budget, machine};
 use farline_transport::Disorder;
 use rustix::process::{Pid, Signal};
 
+use crate::{Phase, Prospect};
+
 pub use self::directory::ClusterDirectory;
 pub use self::entry::Enrolment;
 use self::reaper::Reaper;
 pub use self::reaper::serve_as_reaper;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// A recovery is left to an operator once it has waited for the same thing for longer than this.
+const OPERATOR_AFTER: Duration = Duration::from_secs(3);
 /// How much of a failed node's log goes into the error.
 const LOG_TAIL_LINES: usize = 5;
 
@@ -138,12 +142,26 @@ impl LocalCluster {
         Self::create(program, directory, plan, false)?.found(site)
     }
 
-    fn found(mut self, site: impl Fn(usize) -> Site) -> Result<Self> {
-        for number in 0..self.plan.nodes {
-            self.add_node_at(site(number))?;
-        }
-        self.wait_until_serving()?;
+    /// The same, without waiting for it to serve.
+    #[doc(hidden)]
+    pub fn launch_at(
+        program: &Path,
+        directory: &Path,
+        plan: Plan,
+        site: impl Fn(usize) -> Site,
+    ) -> Result<Self> {
+        Self::create(program, directory, plan, false)?.launch(site)
+    }
+
+    fn launch(mut self, site: impl Fn(usize) -> Site) -> Result<Self> {
+        (0..self.plan.nodes).try_for_each(|number| self.add_node_at(site(number)).map(drop))?;
         Ok(self)
+    }
+
+    fn found(self, site: impl Fn(usize) -> Site) -> Result<Self> {
+        let mut cluster = self.launch(site)?;
+        cluster.wait_until_serving()?;
+        Ok(cluster)
     }
 
     /// A handle for adding nodes to a cluster that someone else started, and will remove.
@@ -238,19 +256,38 @@ impl LocalCluster {
         self.reaper = None;
     }
 
-    /// Fails if a node ends first, or after a minute.
+    /// Fails if a node ends first, or after a minute. A recovery from the redo logs has all the time that it needs.
     pub fn wait_until_serving(&mut self) -> Result<()> {
-        let deadline = Instant::now() + START_TIMEOUT;
+        self.wait_until_settled()?
+            .map_or(Ok(()), |it| bail!("the cluster does not come back, since {}", it.reason))
+    }
+
+    /// The same, but it returns how a recovery stands that only an operator can take further.
+    #[doc(hidden)]
+    pub fn wait_until_settled(&mut self) -> Result<Option<Prospect>> {
+        let (mut deadline, mut last_reason) = (Instant::now() + START_TIMEOUT, None);
         // Short at first, to notice a dead node soon; then longer, to let a busy machine get through.
         let mut timeout = Duration::from_millis(500);
         loop {
             let options = farline::Options { timeout, ..Default::default() };
-            let Err(error) = farline::Client::connect_with(&self.name, options) else { return Ok(()) };
+            let Err(error) = farline::Client::connect_with(&self.name, options) else { return Ok(None) };
             if let Some(number) = self.ended_node() {
                 let failure = self.failure_of(number);
                 // The error tells of it, so it is not reported again.
                 self.nodes.retain(|(other, _)| *other != number);
                 bail!(failure);
+            }
+            match crate::prospect(&self.name) {
+                Some(prospect) if prospect.phase != Phase::Waiting => {
+                    (deadline, timeout, last_reason) = (Instant::now() + START_TIMEOUT, timeout / 2, None);
+                }
+                // Some of its nodes may only just have started.
+                Some(prospect)
+                    if last_reason.as_ref() == Some(&prospect.reason) && timeout > OPERATOR_AFTER =>
+                {
+                    return Ok(Some(prospect));
+                }
+                prospect => last_reason = prospect.map(|it| it.reason),
             }
             let left = deadline.saturating_duration_since(Instant::now());
             ensure!(!left.is_zero(), "the cluster did not serve within {START_TIMEOUT:?}: {error}");

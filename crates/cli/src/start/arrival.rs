@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use farline_admin::{Resumer, Stage, Status};
+use farline_admin::{Phase, Resumer, Stage, Status};
 use farline_config::{SECRET_FILE_VARIABLE, TLS_VARIABLE};
 use farline_workers::println;
 
 use super::plan::Plan;
 use super::supervisor::{ARRIVED, Machine, NOT_READY};
-use crate::safety;
+use crate::{recover, safety};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// Once nobody is waiting.
@@ -56,7 +56,14 @@ fn follow_until_settled(machine: &Machine) {
             return machine.fail(anyhow!(refusal.to_string()));
         }
         let mut lack = None;
+        let is_down = matches!(stage, Ok(Stage::Founding(..) | Stage::Joining | Stage::Stalled(_)));
+        let prospect = is_down.then(|| farline_admin::prospect(&cluster.to_string())).flatten();
         match stage {
+            // Its node reads its disk, or the cluster comes back from all of them.
+            _ if prospect.as_ref().is_some_and(|it| it.phase != Phase::Waiting) => moved = Instant::now(),
+            _ if prospect.is_some() => {
+                lack = prospect.map(|it| recover::explain(&it, &cluster.in_full().to_string()))
+            }
             Ok(Stage::Due { checkpoint, failure }) => {
                 if let Some(failure) = failure.filter(|_| is_seated) {
                     let failure = failure.replace('\n', " ");

@@ -168,6 +168,9 @@ pub struct Configuration {
     pub history: History,
     /// The map of each set of nodes that has found the store taken by another cluster, or by a rival map of its own.
     pub displaced: Vec<Arc<Opened>>,
+    /// Where nodes wait for the cluster to come back from its disks, if nothing else here leads to them (P10).
+    #[serde(default)]
+    pub returning: Vec<SocketAddr>,
 }
 
 impl Configuration {
@@ -200,6 +203,7 @@ impl Configuration {
             resumption: None,
             given_up: self.giving_up(false),
             is_in_doubt: false,
+            returning: Vec::new(),
             ..self.clone()
         }
     }

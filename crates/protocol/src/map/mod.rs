@@ -4,10 +4,11 @@
 //! is drawn by `placement`, from a `survey` of what the members have, and with regard to the `keepers` of the log and its `tail`.
 //! A `loss` is what an operator has given up in a `salvage`. By a map's `lineage`, `bearing` tells a store that has gone
 //! back from one that has moved on. The members are sent a `difference` from the last map. A node that has been restarted
-//! speaks with the word of its `predecessor`. Each writer has `partners`.
+//! speaks with the word of its `predecessor`. Each writer has `partners`. After a power cut, `comeback` draws the first map.
 
 mod arrangement;
 mod bearing;
+mod comeback;
 mod configuration;
 mod difference;
 mod keepers;

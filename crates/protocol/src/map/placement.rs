@@ -232,6 +232,16 @@ impl Map {
         map
     }
 
+    /// Finishes a first map that has some replicas of each shard already.
+    pub(super) fn complete_first(&mut self, shard_bytes: u64) {
+        let mut loads = Loads::new(self, shard_bytes, 0);
+        self.shard_ids().for_each(|shard| loads.add_copies(self, shard));
+        self.shard_ids().for_each(|shard| loads.add_spares(self, shard, &[]));
+        self.five_witnesses = None;
+        self.choose_primaries(&[]);
+        self.add_witnesses(&[], &[]);
+    }
+
     /// Whether the next map would begin a further copy, if one replica took so much.
     pub(crate) fn has_room_for_a_copy(&self, shard_bytes: u64) -> bool {
         let mut next = self.clone();

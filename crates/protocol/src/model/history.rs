@@ -2,6 +2,7 @@
 //!
 //! Epochs, cuts and the ids of tables are counted on in both, so the same number may name different things.
 
+use crate::model::ids::CutNumber;
 use serde::{Deserialize, Serialize};
 
 /// How many of its low bits are drawn. The rest are its number.
@@ -29,6 +30,11 @@ impl History {
         let number =
             (self.number() + 1).checked_mul(1 << RANDOM_BITS).expect("a million repairs are never made");
         History(number | (random % (1 << RANDOM_BITS)))
+    }
+
+    /// P13: the cut with which a recovery begins it. No earlier history has come so far.
+    pub fn first_cut(self) -> CutNumber {
+        CutNumber(self.number() << RANDOM_BITS)
     }
 
     /// Its random part, cut to so many `bits`. It is zero for the first history, and for no other.

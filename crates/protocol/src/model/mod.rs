@@ -23,6 +23,7 @@ pub mod schema;
 pub mod session_outcome;
 pub mod slot;
 pub mod stages;
+pub mod stock;
 pub mod stop;
 pub mod table;
 pub mod tally;

@@ -18,6 +18,7 @@ pub struct Origin {
 
 /// P3: a disk can bring a shard back as it was after each of these cuts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename = "ChainReach")]
 pub struct Reach {
     /// The shard, or [`CATALOG`].
     pub shard: ShardId,

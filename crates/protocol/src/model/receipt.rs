@@ -4,6 +4,7 @@
 
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch};
+use crate::model::reach::Origin;
 use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -95,6 +96,8 @@ pub struct Receipt {
     pub claim: Claim,
     /// Each earlier history, oldest first, with its last cut that was kept.
     pub earlier: Vec<(History, CutNumber)>,
+    /// Each history that a recovery has begun, oldest first, with the number of the cluster that it has founded.
+    pub foundings: Vec<(History, u64)>,
     /// The members' disks.
     pub roll: Roll,
     /// The roll of the last receipt that was known to be in force, or else of the first.
@@ -102,6 +105,44 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// The cluster and the history that it was made in.
+    pub fn made_in(&self) -> Origin {
+        self.origin_of(self.number.history)
+    }
+
+    fn origin_of(&self, history: History) -> Origin {
+        let founding = self.foundings.iter().rfind(|(founded_in, _)| *founded_in <= history);
+        Origin { cluster: founding.map_or(self.origin, |&(_, cluster)| cluster), history }
+    }
+
+    /// The origins that it descends from and its own, each with its last cut that is not void.
+    pub fn line(&self) -> impl Iterator<Item = (Origin, CutNumber)> {
+        let all = self.earlier.iter().copied().chain([(self.number.history, CutNumber::END)]);
+        all.map(|(history, kept)| (self.origin_of(history), kept))
+    }
+
+    /// P13: the first receipt of a recovery that goes by this one, and has `kept` the state after some cut, if any.
+    /// It has the same rolls, cut and floor, but for what an operator has given up (P14).
+    pub(crate) fn after_recovery(
+        &self,
+        (Origin { cluster, history }, epoch): (Origin, Epoch),
+        kept: Option<CutNumber>,
+        [roll, former]: [Roll; 2],
+    ) -> Receipt {
+        let ends = self.earlier.iter().copied().chain([(self.number.history, CutNumber::END)]);
+        // Until it names a cut, the chains that have come back could be deleted.
+        let cut = self.claim.cut.or(kept).min(kept);
+        Receipt {
+            origin: self.origin,
+            number: ReceiptNumber { history, epoch, carrier: history.first_cut() },
+            claim: Claim { cut, floor: self.claim.floor.max(cut.unwrap_or_default()) },
+            earlier: ends.map(|(history, last)| (history, last.min(kept.unwrap_or_default()))).collect(),
+            foundings: self.foundings.iter().copied().chain([(history, cluster)]).collect(),
+            roll,
+            former,
+        }
+    }
+
     /// Whether its cut may lie in the chains of an earlier history. Its claim then lets nothing be deleted.
     pub fn names_earlier_history(&self) -> bool {
         self.claim.cut.zip(self.earlier.last()).is_some_and(|(cut, &(_, last_kept))| cut <= last_kept)
@@ -146,6 +187,7 @@ impl Issue {
                 number,
                 claim,
                 earlier: Vec::new(),
+                foundings: Vec::new(),
                 former: roll.clone(),
                 roll,
             };
@@ -154,6 +196,14 @@ impl Issue {
         let earlier = last.earlier.iter().copied().chain(ended).collect();
         let former = if self.is_last_in_force { &last.roll } else { &last.former };
         let former = if Rule::P6.holds() { former } else { &roll }.clone();
-        Receipt { origin: last.origin, number, claim, earlier, roll, former }
+        Receipt {
+            origin: last.origin,
+            number,
+            claim,
+            earlier,
+            foundings: last.foundings.clone(),
+            roll,
+            former,
+        }
     }
 }

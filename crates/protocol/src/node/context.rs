@@ -46,6 +46,7 @@ pub mod purpose {
     pub const BUNDLE: u8 = 24;
     pub const SPREAD: u8 = 26;
     pub const BRANCH: u8 = 27;
+    pub const COMEBACK: u8 = 29;
     pub const TAIL: u8 = 30;
 }
 

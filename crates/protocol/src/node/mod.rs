@@ -45,6 +45,7 @@ use crate::model::job::{DISCARDED, Present, Progress, RESTORING};
 use crate::model::metadata::Metadata;
 use crate::model::stop::STOPPING;
 use crate::redo::Feed;
+use crate::wire::comeback::Prospect;
 use crate::wire::message::{
     self, BOOTSTRAPPED_ANEW, Command, MAP_IS_CHANGING, REPAIRED, Rejection, Request, Response,
     SHARDS_ARE_CLOSED,
@@ -295,6 +296,11 @@ impl Node {
         Some(DiskState { bytes: feed.disk_bytes(), trouble: feed.trouble(self.shared.now) })
     }
 
+    /// How the cluster stands with coming back from its disks, if it may have to.
+    pub fn prospect(&self) -> Option<&Prospect> {
+        self.reconfig.comeback.prospect(self.shared.now)
+    }
+
     /// Takes a call from a client or another node. [`drive`](Self::drive) must follow.
     pub fn rpc(&mut self, rpc: RpcId, words: &[u64]) {
         match message::decode(words) {
@@ -322,7 +328,7 @@ impl Node {
             purpose::BUNDLE => self.outgoing_bundles.on_response(&mut self.shared, label, result.ok()),
             purpose::BRANCH => self.head.on_response(label, result.ok()),
             purpose::CLOCK => self.clocks.on_response(now, label, result.ok()),
-            purpose::PROBE | purpose::PROPOSAL | purpose::RESCUE => {
+            purpose::PROBE | purpose::COMEBACK | purpose::PROPOSAL | purpose::RESCUE => {
                 let response = result.map(|words| message::decode(words).ok());
                 self.reconfig.on_response(&self.shared, label, response);
             }
@@ -461,6 +467,8 @@ impl Node {
                 return Ok(None);
             }
             Request::Kept(origin) => durability::tell_kept(shared, replica, origin),
+            Request::Summons(summons) => self.reconfig.summoned(shared, replica, outbox, *summons)?,
+            Request::Recover(order) => self.reconfig.comeback.take_order(shared.now, order),
             Request::Unreachable(members) => {
                 self.reconfig.complained_of(shared, members);
                 Response::Done

@@ -3,7 +3,7 @@
 //! Its chunks are changes in JSON, so that a later build can add a field. Its base is the change from nothing.
 
 use crate::map::{Loss, Map};
-use crate::model::ids::TableId;
+use crate::model::ids::{CutNumber, TableId};
 use crate::model::job::StateId;
 use crate::model::metadata::{Metadata, Restoration};
 use crate::model::rescued::{Edition, Page, Rescued};
@@ -59,6 +59,34 @@ impl Catalog {
             last_restore: metadata.last_restore.clone(),
         };
         Catalog { tables: metadata.tables.clone(), rescued: metadata.rescued.clone(), facts }
+    }
+
+    /// All of it, for another node.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        self.change_from(&Catalog::default())
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Catalog> {
+        let mut catalog = Catalog::default();
+        catalog.apply(bytes).map(|()| catalog)
+    }
+
+    /// The metadata of a cluster that begins with it, after `cut`.
+    pub(crate) fn into_metadata(self, cut: CutNumber) -> Metadata {
+        let Facts { next_table, table_changes, restored_from, last_restore, .. } = self.facts;
+        let (tables, rescued, blank) = (self.tables, self.rescued, Metadata::new(0));
+        let last_change = cut;
+        Metadata {
+            cut,
+            last_change,
+            tables,
+            rescued,
+            next_table,
+            table_changes,
+            restored_from,
+            last_restore,
+            ..blank
+        }
     }
 
     /// The change that leads to it from `old`.

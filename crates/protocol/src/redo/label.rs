@@ -10,7 +10,10 @@
 use super::files::Files;
 use crate::Time;
 use crate::model::history::History;
+use crate::model::ids::NodeId;
 use crate::model::receipt::{DiskId, Receipt, ReceiptNumber};
+use crate::model::stock::{Holding, Stock};
+use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
@@ -25,6 +28,8 @@ const RESERVE: &str = "disk.reserve";
 const RESERVE_BYTES_MIN: usize = 4096;
 /// Two rolls of the largest cluster take far less.
 const LABEL_BYTES_MAX: u64 = 16 << 20;
+/// So many processes are remembered. After more restarts without a map, only an operator can say that a member has ended.
+const HOLDERS_MAX: usize = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAGIC: &str = "farline disk ";
 const FORMAT: u32 = 1;
@@ -38,6 +43,8 @@ pub struct Label {
     pub seal: History,
     /// The newest that it has been given.
     pub receipt: Option<Arc<Receipt>>,
+    /// The last few processes that have had the disk, the present one last. P1: the others have ended.
+    pub holders: Vec<NodeId>,
 }
 
 /// Why a disk has no label.
@@ -85,6 +92,12 @@ impl Label {
         Label::decode(&bytes[..count])
     }
 
+    /// What a recovery is told of a disk with this label.
+    pub fn stock(&self, holdings: Option<Vec<Holding>>) -> Stock {
+        let Label { disk, seal, receipt, holders } = self.clone();
+        Stock { disk, seal, receipt, holders, holdings }
+    }
+
     /// Whether it may take this receipt in the place of its own. One of another cluster means that its own is given up.
     fn admits(&self, receipt: &Receipt) -> bool {
         let is_later = self.receipt.as_ref().is_none_or(|own| own.number < receipt.number);
@@ -97,7 +110,7 @@ impl Label {
 
     fn with(&self, receipt: &Arc<Receipt>) -> Label {
         let seal = if self.is_of_another_cluster(receipt) { History::FIRST } else { self.seal };
-        Label { disk: self.disk, seal, receipt: Some(Arc::clone(receipt)) }
+        Label { seal, receipt: Some(Arc::clone(receipt)), ..self.clone() }
     }
 }
 
@@ -118,7 +131,7 @@ pub struct Labelled {
 /// Keeps a disk's label up to date.
 #[derive(Debug)]
 pub struct Labeller {
-    /// The id to take, if the disk has none.
+    /// That of its node. The disk takes it too, if it has none.
     drawn: DiskId,
     /// What the file is to say, once it has been read.
     wanted: Option<Label>,
@@ -148,6 +161,53 @@ impl Labeller {
     /// Has it write this receipt, if that is newer than its own.
     pub fn offer(&mut self, receipt: Arc<Receipt>) {
         self.offered = Some(receipt);
+    }
+
+    /// P11: syncs a seal, unless it has a higher one.
+    pub(super) fn seal(&mut self, now: Time, files: &mut dyn Files, seal: History) -> Result<(), String> {
+        if let Some(label) = self.wanted.as_mut().filter(|_| Rule::P11.holds()) {
+            label.seal = label.seal.max(seal);
+        }
+        self.settle(now, files, |label| label.seal <= seal)
+    }
+
+    /// P13: syncs a recovery's receipt, unless it has been sealed by a later one.
+    pub(super) fn receive(
+        &mut self,
+        now: Time,
+        files: &mut dyn Files,
+        new: Arc<Receipt>,
+    ) -> Result<(), String> {
+        self.offer(Arc::clone(&new));
+        self.settle(now, files, |label| label.receipt.as_ref() == Some(&new))
+    }
+
+    fn settle(
+        &mut self,
+        now: Time,
+        files: &mut dyn Files,
+        is_so: impl Fn(&Label) -> bool,
+    ) -> Result<(), String> {
+        self.next_try = now;
+        self.step(now, files);
+        self.trouble.clone().map_or(Ok(()), Err)?;
+        self.synced
+            .as_ref()
+            .filter(|label| is_so(label))
+            .map(drop)
+            .ok_or("a later recovery has sealed it".into())
+    }
+
+    /// Once the file has been read: the cluster of its receipt, if that names a cut.
+    pub(super) fn last_cluster(&self) -> Option<Option<u64>> {
+        Some(
+            self.label()?.receipt.as_ref().filter(|it| it.claim.cut.is_some()).map(|it| it.made_in().cluster),
+        )
+    }
+
+    /// What the file says, or is about to.
+    pub(super) fn label(&self) -> Option<&Label> {
+        self.synced.as_ref().or(self.wanted.as_ref())
     }
 
     /// Has it write the file again, in case that has been damaged since.
@@ -189,10 +249,14 @@ impl Labeller {
                 if matches!(reason, Unlabelled::Damaged) {
                     tracing::warn!("the disk takes a new id, since its label is damaged");
                 }
-                Label { disk: self.drawn, seal: History::FIRST, receipt: None }
+                Label { disk: self.drawn, seal: History::FIRST, receipt: None, holders: Vec::new() }
             }
             Err(reason) => return Err(reason.to_string()),
         };
+        if label.holders.last() != Some(&NodeId(self.drawn.0)) {
+            label.holders.drain(..label.holders.len().saturating_sub(HOLDERS_MAX - 1));
+            label.holders.push(NodeId(self.drawn.0));
+        }
         if let Some(receipt) = self.offered.take().filter(|receipt| label.admits(receipt)) {
             label = label.with(&receipt);
         }
@@ -261,10 +325,16 @@ mod tests {
             number: ReceiptNumber { history, epoch: Epoch(9), carrier: CutNumber(1200) },
             claim: Claim { cut: Some(CutNumber(1000)), floor: CutNumber(1100) },
             earlier: vec![(History::FIRST, CutNumber(800))],
+            foundings: vec![(history, 78)],
             roll: roll(4),
             former: roll(3),
         };
-        Label { disk: enrolled(2).disk, seal: history, receipt: Some(Arc::new(receipt)) }
+        Label {
+            disk: enrolled(2).disk,
+            seal: history,
+            receipt: Some(Arc::new(receipt)),
+            holders: vec![NodeId(3), NodeId(4)],
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What passes between a node and the writer of its disk, and the sizes that both go by.
 
+use super::errands::{Errand, Outcome};
 use super::format::Frame;
 use super::label::Labelled;
 use crate::model::reach::{Keep, Origin, Reach};
@@ -67,6 +68,7 @@ pub struct Parcel(pub(super) Contents);
 pub enum Contents {
     Frames(Frames),
     Instructions(Instructions),
+    Errand(Errand),
 }
 
 /// What the receipts ask of a disk.
@@ -103,6 +105,10 @@ pub struct Report {
     pub damage: Option<String>,
     /// What its label says, once this process has synced that.
     pub label: Option<Labelled>,
+    /// Once its label has been read: the cluster of its receipt, if that names a cut.
+    pub(super) last_cluster: Option<Option<u64>>,
+    /// What has come of its last errand for a recovery.
+    pub(super) errand: Option<Arc<Outcome>>,
     /// How many instructions it has taken.
     pub(super) instructions: u64,
     /// How many parcels of frames have been synced or given up.

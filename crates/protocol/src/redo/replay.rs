@@ -37,7 +37,7 @@ pub fn replay_catalog(
     (origin, cut): (Origin, CutNumber),
 ) -> Result<Catalog, String> {
     let (mut catalog, mut is_sound) = (Catalog::default(), true);
-    walk(files, survey, (origin, cut), &[CATALOG], |note| {
+    walk(files, survey, origin, &[(CATALOG, cut)], |note| {
         if let Kind::Piece(_) = note.kind {
             catalog = Catalog::default();
         }
@@ -56,27 +56,39 @@ pub fn replay(
     catalog: Catalog,
     shards: &[ShardId],
 ) -> Result<Replayed, String> {
-    let mut tables = BTreeMap::new();
-    for (&table, entry) in &catalog.tables {
+    let mut tables = Vec::new();
+    for entry in catalog.tables.values() {
         let region = Region::sparse(entry.shape.reserved_bytes());
         let region =
             region.map_err(|error| format!("there is no room for the table {}: {error}", entry.spec.name))?;
-        tables.insert(table, (entry.shape, region));
+        tables.push((entry.shape, Arc::new(region)));
     }
-    let mut slot = Vec::new();
-    walk(files, survey, (origin, cut), shards, |note| apply(&tables, note, &mut slot))?;
-    let regions = tables.into_iter().map(|(table, (_, region))| (table, Arc::new(region))).collect();
+    load(files, survey, origin, &tables, &Vec::from_iter(shards.iter().map(|&shard| (shard, cut))))?;
+    let regions = tables.into_iter().map(|(shape, region)| (shape.table, region)).collect();
     let mut shards = shards.to_vec();
     shards.sort_unstable();
     Ok(Replayed { cut, catalog, shards, regions })
 }
 
+/// Fills empty `tables`, which are by rising id, with each of these shards as it was after its cut.
+pub(super) fn load(
+    files: &mut dyn Files,
+    survey: &Survey,
+    origin: Origin,
+    tables: &[(Shape, Arc<Region>)],
+    shards: &[(ShardId, CutNumber)],
+) -> Result<(), String> {
+    let mut slot = Vec::new();
+    walk(files, survey, origin, shards, |note| apply(tables, note, &mut slot))
+}
+
 /// An entry for a slot that the base has yet to come to leaves nonsense there, and the base then writes over that.
-fn apply(tables: &BTreeMap<TableId, (Shape, Region)>, Note { shard, cut, kind }: Note, slot: &mut Vec<u64>) {
+fn apply(tables: &[(Shape, Arc<Region>)], Note { shard, cut, kind }: Note, slot: &mut Vec<u64>) {
     // The table may have been dropped since.
     let find = |table, offset: u64| {
         let has = |shape: Shape| offset.is_multiple_of(LINE_BYTES) && shape.contains(shard, offset);
-        tables.get(&table).filter(|(shape, _)| has(*shape))
+        let index = tables.binary_search_by_key(&table, |(shape, _)| shape.table).ok()?;
+        Some(&tables[index]).filter(|(shape, _)| has(*shape))
     };
     match kind {
         Kind::Chunk(bytes) => {
@@ -109,20 +121,20 @@ fn apply(tables: &BTreeMap<TableId, (Shape, Region)>, Note { shard, cut, kind }:
     }
 }
 
-/// Visits the notes of each shard's newest chain that reaches `cut`, up to that cut. It checks every frame again.
+/// Visits the notes of each shard's newest chain that reaches its cut, up to that cut. It checks every frame again.
 fn walk(
     files: &mut dyn Files,
     survey: &Survey,
-    (origin, cut): (Origin, CutNumber),
-    shards: &[ShardId],
+    origin: Origin,
+    shards: &[(ShardId, CutNumber)],
     mut visit: impl FnMut(Note),
 ) -> Result<(), String> {
-    let reaches = |chain: &Chain| chain.origin == origin && chain.reach().is_some_and(|it| it.has(cut));
-    let (mut starts, mut needed) = (BTreeMap::<ShardId, Spot>::new(), Vec::new());
-    for &shard in shards {
-        let chain = survey.ledger.chains_of(shard).iter().rfind(|chain| reaches(chain));
+    let reaches = |chain: &Chain, cut| chain.origin == origin && chain.reach().is_some_and(|it| it.has(cut));
+    let (mut starts, mut needed) = (BTreeMap::<ShardId, (Spot, CutNumber)>::new(), Vec::new());
+    for &(shard, cut) in shards {
+        let chain = survey.ledger.chains_of(shard).iter().rfind(|chain| reaches(chain, cut));
         let chain = chain.ok_or_else(|| format!("no chain of {} reaches cut {cut}", name(shard)))?;
-        starts.insert(shard, chain.start);
+        starts.insert(shard, (chain.start, cut));
         needed.push(chain.files_up_to(cut));
     }
     let mut ledger = Ledger::default();
@@ -137,11 +149,12 @@ fn walk(
         {
             for note in notes {
                 ledger.take(note);
-                let start = starts.get(&note.shard).copied().filter(|&start| start < ledger.spot);
-                let Some(start) = start else { continue };
+                let start = starts.get(&note.shard).copied().filter(|&(start, _)| start < ledger.spot);
+                let Some((start, cut)) = start else { continue };
                 if let Kind::Chunk(_) | Kind::Piece(_) = note.kind {
                     (note.cut <= cut).then(|| visit(note));
-                } else if ledger.chains_of(note.shard).iter().any(|it| it.start == start && reaches(it)) {
+                } else if ledger.chains_of(note.shard).iter().any(|it| it.start == start && reaches(it, cut))
+                {
                     starts.remove(&note.shard);
                 }
             }

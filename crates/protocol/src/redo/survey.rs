@@ -1,10 +1,12 @@
 //! Reads all the files of a disk, in order to find its chains and its damage.
 
 use super::files::Files;
-use super::format;
+use super::format::{self, Kind};
 use super::ledger::Ledger;
 use super::reader::{Flaw, Reader};
+use crate::model::ids::{CutNumber, ShardId};
 use crate::model::reach::{Origin, Reach};
+use crate::model::stock::Holding;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
@@ -16,6 +18,8 @@ pub struct Survey {
     pub(super) sound_bytes: BTreeMap<u64, u64>,
     /// Why some files cannot be read to the end.
     pub(super) flaws: BTreeMap<u64, Flaw>,
+    /// The last cut that may have changed each shard.
+    changes: BTreeMap<(Origin, ShardId), CutNumber>,
     /// The lengths of those that are still to be read.
     unread: BTreeMap<u64, u64>,
     reader: Option<Reader>,
@@ -85,8 +89,16 @@ impl Survey {
         };
         let end = reader.offset.saturating_add(bytes);
         while reader.offset < end {
+            let origin = reader.heading.origin;
             let Some(notes) = reader.next(files)? else { return Ok(false) };
-            notes.into_iter().for_each(|note| self.ledger.take(note));
+            for note in notes {
+                // Where two chains meet, no chunk shows what the cut between them has done.
+                if let Kind::Chunk(_) | Kind::Begin = note.kind {
+                    let last = self.changes.entry((origin, note.shard)).or_default();
+                    *last = note.cut.max(*last);
+                }
+                self.ledger.take(note);
+            }
             self.ledger.end_frame();
         }
         Ok(true)
@@ -100,6 +112,21 @@ impl Survey {
     /// What it reaches of one of them, in rising order.
     pub fn reaches(&self, origin: Origin) -> Vec<Reach> {
         self.ledger.reaches(origin)
+    }
+
+    /// All that it has, for a recovery.
+    pub fn holdings(&self) -> Vec<Holding> {
+        let holding = |origin| {
+            let changes = self.changes.iter().filter(|((of, _), _)| *of == origin);
+            let changes = changes.map(|(&(_, shard), &cut)| (shard, cut)).collect();
+            Holding { origin, reaches: self.reaches(origin), changes }
+        };
+        self.origins().into_iter().map(holding).collect()
+    }
+
+    /// Whether the disk has refused to read a file. That may pass.
+    pub(super) fn has_failed_to_read(&self) -> bool {
+        self.flaws.values().any(|flaw| matches!(flaw, Flaw::Unreadable(_)))
     }
 
     /// A sentence for each file that is damaged. A frame that was cut short at the end of its run is no damage.

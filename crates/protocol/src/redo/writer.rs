@@ -2,6 +2,7 @@
 //!
 //! Its host runs it on a thread of its own, since any call may wait for the disk.
 
+use super::errands::Errands;
 use super::files::Files;
 use super::format::{self, Frame, Heading};
 use super::keeping::{self, Reprieve};
@@ -51,6 +52,7 @@ pub struct Writer {
     queue: VecDeque<Frames>,
     labeller: Labeller,
     instructions: u64,
+    errands: Errands,
     ledger: Ledger,
     files: BTreeMap<u64, File>,
     inheritance: Inheritance,
@@ -79,6 +81,7 @@ impl Writer {
             queue: VecDeque::new(),
             labeller: Labeller::new(drawn),
             instructions: 0,
+            errands: Errands::default(),
             ledger: Ledger::default(),
             files: BTreeMap::new(),
             inheritance: Inheritance::Unlisted,
@@ -100,6 +103,7 @@ impl Writer {
     pub fn take(&mut self, parcel: Parcel) {
         match parcel.0 {
             Contents::Frames(frames) => self.queue.push_back(frames),
+            Contents::Errand(errand) => self.errands.take(errand),
             Contents::Instructions(Instructions { receipt, keep }) => {
                 receipt.into_iter().for_each(|receipt| self.labeller.offer(receipt));
                 (self.keep, self.instructions) = (keep, self.instructions + 1);
@@ -112,6 +116,12 @@ impl Writer {
         let label_at = self.labeller.step(now, files);
         let listed = self.list(files);
         self.write(files, &listed);
+        let written = (listed.as_ref().copied().map_err(io::Error::to_string), self.parcels);
+        if self.queue.is_empty()
+            && let Some(wake) = self.errands.step(now, files, &mut self.labeller, written)
+        {
+            return wake.min(label_at);
+        }
         let tidied = listed.and_then(|()| self.inspect(now, files)).and_then(|()| self.tidy(files));
         self.obstacle =
             tidied.as_ref().err().map(|error| format!("its files cannot be listed or deleted: {error}"));
@@ -136,6 +146,8 @@ impl Writer {
                 .or_else(|| self.files.iter().find_map(flaw))
                 .or_else(|| self.obstacle.clone()),
             label: self.labeller.labelled(),
+            last_cluster: self.labeller.last_cluster(),
+            errand: self.errands.outcome.clone(),
             instructions: self.instructions,
             parcels: self.parcels,
             failure: self.failure.clone(),

@@ -15,6 +15,7 @@ use crate::model::rescued::{Edition, Page, Rescued, SlotId};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
+use crate::wire::comeback::{Attendance, Order, Prospect, Summons};
 use crate::wire::disks::{Synced, Tidings};
 use crate::wire::fetching::{CopyQuestion, FetchedPost};
 use crate::wire::imaging::{Batches, ImageQuestion};
@@ -210,6 +211,10 @@ pub enum Request {
     AwaitDurable(Origin, CutNumber),
     /// P15, from a client that has been left behind: how much of its history the node's cluster has kept.
     Kept(Origin),
+    /// From the leader of a recovery.
+    Summons(Box<Summons>),
+    /// From an operator: how the cluster stands with coming back from its disks, after taking any order.
+    Recover(Option<Order>),
 }
 
 impl From<Call> for Request {
@@ -254,6 +259,7 @@ impl Request {
             self,
             Request::Drain
                 | Request::Salvage { .. }
+                | Request::Recover(_)
                 | Request::End(_)
                 | Request::Remnants(_)
                 | Request::Changes(..)
@@ -433,6 +439,10 @@ pub enum Response {
     NotDurable(String),
     /// The node's cluster, and the last cut that it has kept of the history that was asked about, if it knows of any.
     Kept(u64, Option<CutNumber>),
+    /// See [`Request::Summons`].
+    Attendance(Box<Attendance>),
+    /// See [`Request::Recover`]. There is none unless some node has found that no map can open.
+    Prospect(Option<Prospect>),
 }
 
 impl Response {

@@ -1,5 +1,6 @@
 //! What passes between processes: messages, and the layouts of registered memory.
 
+pub mod comeback;
 pub mod directions;
 pub mod disks;
 pub mod fetching;

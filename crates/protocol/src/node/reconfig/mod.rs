@@ -5,12 +5,13 @@
 //! (`turns`), takes the next epoch in the configuration `store` (`proposing`), and takes the `proposal` through its steps,
 //! which in a `salvage` include a `rescue`. Every node acts on the result in `opening`, and answers probes in `reports`.
 //!
-//! `casting` finds the steadiest members for the roles that everybody waits for. `bootstrap` draws the first map, and `takeover` is about following one whose witnesses are all gone.
+//! `casting` finds the steadiest members for the roles that everybody waits for. `bootstrap` draws the first map, `summons` and `comeback` that after a power cut, and `takeover` is about following one whose witnesses are all gone.
 //! `custody` keeps the map when the store loses it, and `continuity` says when that could not have gone unseen.
 //! `lease` ends the reads of witnesses that have been given up. A healthy cluster needs the store only for changes, and so serves without it.
 
 mod bootstrap;
 mod casting;
+mod comeback;
 mod continuity;
 mod custody;
 mod deputies;
@@ -29,6 +30,7 @@ mod selection;
 mod severance;
 mod stall;
 mod store;
+mod summons;
 mod tail;
 mod takeover;
 mod turns;
@@ -63,6 +65,7 @@ use store::ConfigStore;
 pub struct Reconfiguration {
     bootstrap: Bootstrap,
     store: ConfigStore,
+    pub comeback: comeback::Comeback,
     custody: Custody,
     continuity: Continuity,
     predecessor: Option<Predecessor>,
@@ -111,6 +114,7 @@ impl Reconfiguration {
         Reconfiguration {
             bootstrap: Bootstrap::new(settings),
             store: ConfigStore::default(),
+            comeback: Default::default(),
             custody: Custody::default(),
             continuity: Continuity::default(),
             predecessor: settings.predecessor,
@@ -212,6 +216,9 @@ impl Reconfiguration {
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, response: Result<Option<Response>, Fault>) {
         match (label.purpose, &mut self.detector, &mut self.proposal) {
+            (purpose::COMEBACK, ..) => {
+                self.comeback.on_response(shared.clock.now, label, response.ok().flatten())
+            }
             (purpose::PROBE, Some(detector), _) => detector.on_response(shared, label, response),
             (purpose::PROPOSAL | purpose::RESCUE, _, Some(proposal)) => {
                 proposal.on_response(label, response.ok().flatten());
@@ -273,6 +280,7 @@ impl Reconfiguration {
             }
             self.tick(shared, replica, outbox);
             bootstrap::record_use(shared, replica, &mut self.store);
+            self.drive_comeback(shared, replica, outbox);
             self.stall.tick(shared.clock.now);
             self.has_news = true;
         }

@@ -70,7 +70,9 @@ impl Reconfiguration {
             self.end_proposal();
             self.detector = None;
             self.obstacle = None;
-            self.bootstrap.enrol(shared, &mut self.store, outbox, used);
+            if self.may_found(shared) {
+                self.bootstrap.enrol(shared, &mut self.store, outbox, used);
+            }
             return Ok(());
         };
         let (map, old) = (&opened.map, replica.map().cloned());
@@ -139,6 +141,7 @@ impl Reconfiguration {
         }
         self.forgotten =
             old.as_ref().map(|old| old.cluster).filter(|&it| it != map.cluster).or(self.forgotten);
+        self.comeback.end(&self.store.known, outbox);
         self.store.outage = None;
         self.continuity.note_map();
         self.predecessor.take_if(|_| map.index_of(shared.me.id).is_some());

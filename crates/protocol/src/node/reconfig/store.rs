@@ -67,6 +67,11 @@ impl ConfigStore {
         Some(true)
     }
 
+    /// Whether `known` is a value that it has held.
+    pub fn has_answered(&self) -> bool {
+        self.known_at > Time::ZERO
+    }
+
     pub fn is_asked(&self) -> bool {
         self.asked_at.is_some()
     }

@@ -159,7 +159,8 @@ impl Replica {
         if me.is_none() || !is_same_cluster {
             self.give_up_everything(shared);
         }
-        if let Some(me) = me {
+        let has_adopted = self.adopt_loaded(shared, outbox, map)?;
+        if let Some(me) = me.filter(|_| !has_adopted) {
             self.adopt(shared, Role::new(Arc::clone(map), me, outbox), &opened.endings)?;
         }
         (self.settled, self.tail_copies, self.rescued) = (None, None, Rescued::default());
@@ -169,7 +170,7 @@ impl Replica {
         Ok(true)
     }
 
-    fn adopt(&mut self, shared: &mut Shared, role: Role, endings: &[Ending]) -> io::Result<()> {
+    pub(super) fn adopt(&mut self, shared: &mut Shared, role: Role, endings: &[Ending]) -> io::Result<()> {
         let (old_role, applied, mut applier, mut log, mut images, mut recovery) = match self.membership.take()
         {
             Some(mut old) => {
@@ -190,6 +191,8 @@ impl Replica {
                 )
             }
         };
+        let loaded =
+            self.loaded.take().map(|it| (applier.metadata, applier.tables) = (it.metadata, it.tables));
         let missed =
             endings.iter().filter(|ending| old_role.as_ref().is_none_or(|old| ending.epoch > old.map.epoch));
         for ending in missed {
@@ -226,7 +229,11 @@ impl Replica {
             scan.end("an operator has given records up");
         }
         let stand_ins = endings.last().map_or(&[][..], |ending| &ending.stand_ins);
-        let past = Past { role: old_role.as_ref(), applied };
+        // P13: its disk has filled the replicas that it is to serve.
+        let past = loaded.map_or(Past { role: old_role.as_ref(), applied }, |()| Past {
+            role: Some(&role),
+            applied: role.map.began,
+        });
         recovery.begin(shared, &role, past, stand_ins, &applier.metadata, &mut applier.tables);
         handed.into_iter().for_each(|(_, handed)| recovery.install(&role, &applier.tables, handed));
         images.in_place.begin(role.map.began, &recovery.shards_for_images(&role));
@@ -262,7 +269,7 @@ impl Replica {
 
     /// Forgets a cluster that is gone, and that got no further than the epoch `last`.
     pub fn wipe(&mut self, shared: &mut Shared, last: Epoch) -> io::Result<()> {
-        self.wiped = last;
+        self.wiped = last.max(self.wiped);
         self.stop(shared)?;
         self.give_up_everything(shared);
         self.opened = None;

@@ -9,6 +9,7 @@ mod epochs;
 mod feeding;
 mod inspection;
 mod levelling;
+mod loading;
 mod remnants;
 mod spare;
 mod tail;
@@ -16,7 +17,7 @@ mod tail;
 use crate::Time;
 use crate::map::{Floors, Inventory, Map, Opened};
 use crate::model::activity::Activity;
-use crate::model::ids::{CutNumber, Epoch};
+use crate::model::ids::{CutNumber, Epoch, MemberIndex};
 use crate::model::job::StateId;
 use crate::model::metadata::{Cut, Metadata};
 use crate::model::rescued::Rescued;
@@ -29,6 +30,7 @@ use crate::node::recovery::images::Images;
 use crate::node::recovery::log::{Log, Outlook};
 use crate::node::recovery::tail_copy::TailCopies;
 use crate::node::sequencer::Sequencer;
+use crate::node::store::Tables;
 use crate::wire::fetching::CopyQuestion;
 use crate::wire::layout::control;
 use crate::wire::log::{self, LogRequest, LogResponse};
@@ -67,6 +69,15 @@ struct Membership {
     previewed: Option<Cut>,
 }
 
+/// P13: tables that its disk fills. No key admits anybody to them, and their map opens only once they are whole.
+#[derive(Debug)]
+struct Loaded {
+    map: Arc<Map>,
+    me: MemberIndex,
+    metadata: Metadata,
+    tables: Tables,
+}
+
 #[derive(Debug)]
 pub struct Replica {
     memory: Memory,
@@ -85,6 +96,7 @@ pub struct Replica {
     /// The records that count as rescued in such an epoch, as far as their names have come.
     rescued: Rescued,
     levelling: Levelling,
+    loaded: Option<Loaded>,
     tail_copies: Option<TailCopies>,
     /// No shard needs its log up to this cut.
     pub floor: CutNumber,
@@ -135,6 +147,7 @@ impl Replica {
             handed: None,
             rescued: Rescued::default(),
             levelling: Levelling::default(),
+            loaded: None,
             tail_copies: None,
             floor,
         }

@@ -7,6 +7,7 @@ pub mod bases;
 mod progress;
 
 use super::catalog::Catalog;
+use super::errands::{Errand, Outcome};
 use super::format::{Kind, Note};
 use super::label::Labelled;
 use super::parcel::{Contents, Instructions, Parcel, Report, Sizes};
@@ -65,6 +66,8 @@ pub struct Feed {
     report: Report,
     /// The last that it has sent, and how many there have been.
     instructions: (Instructions, u64),
+    /// How many errands it has sent.
+    errands: u64,
     /// When every chain has last ended, and why, until all have been made good.
     setback: Option<(Time, String)>,
 }
@@ -91,6 +94,7 @@ impl Feed {
             next_sync: Time::ZERO,
             report: Report::default(),
             instructions: Default::default(),
+            errands: 0,
             setback: None,
         }
     }
@@ -141,6 +145,23 @@ impl Feed {
             self.queue.parcels.push_back(Parcel(Contents::Instructions(instructions.clone())));
             self.instructions = (instructions, sent + 1);
         }
+    }
+
+    /// Has the disk do something for a recovery, once it has written all that is queued.
+    pub(crate) fn send_on(&mut self, errand: Errand) {
+        self.queue.parcels.push_back(Parcel(Contents::Errand(errand)));
+        self.errands += 1;
+    }
+
+    /// What has come of the last errand that is over, and whether that was the last that it has sent.
+    pub(crate) fn last_errand(&self) -> (Option<&Outcome>, bool) {
+        let outcome = self.report.errand.as_deref();
+        (outcome, outcome.map_or(0, |it| it.number) == self.errands)
+    }
+
+    /// Once the disk's label has been read: the cluster of its receipt, if that names a cut.
+    pub(crate) fn last_cluster(&self) -> Option<Option<u64>> {
+        self.report.last_cluster
     }
 
     /// What the log takes on the disk.

@@ -3,6 +3,7 @@
 //! Whatever a disk says that it reaches is replayed from what a power cut would leave, and compared with the updates.
 
 mod chains;
+mod coming_back;
 mod disk;
 mod endings;
 mod receipts;

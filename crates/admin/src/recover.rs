@@ -1,0 +1,108 @@
+//! Asks how a cluster stands with coming back from its redo logs, and gives the order if it waits for one.
+
+use crate::restore::read_configuration;
+use farline::rpc::{self, Rpc};
+use farline::{Client, Error, Options, Result};
+use farline_config::ClusterName;
+use farline_protocol::map::Configuration;
+use farline_protocol::wire::comeback::Order;
+pub use farline_protocol::wire::comeback::{Phase, Prospect};
+use farline_protocol::wire::message::{Request, Response};
+use serde::Serialize;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+const ASKING_INTERVAL: Duration = Duration::from_millis(200);
+/// Some nodes are expected to be silent, and any one answer will do.
+const ANSWER_WAIT: Duration = Duration::from_millis(700);
+/// The nodes take a few seconds to find that no map can open, and nodes that have just been started to find each other.
+const PATIENCE: Duration = Duration::from_secs(12);
+/// A refusal may be of the order before, or of a leader that has yet to hear from all the nodes.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(3);
+
+/// What an operator vouches for.
+#[derive(Clone, Debug, Default)]
+pub struct Recover {
+    /// The addresses of nodes that have ended, and whose disks are given up.
+    pub without: Vec<SocketAddr>,
+    /// Whether to go on even if the disks lack updates that were durable.
+    pub is_forced: bool,
+    /// Whether to keep no tables.
+    pub is_empty: bool,
+}
+
+/// A cluster that has come back.
+#[derive(Clone, Debug, Serialize)]
+pub struct Recovered {
+    /// How many members it has.
+    pub nodes: usize,
+    /// How many tables.
+    pub tables: usize,
+    /// What it has lost, if a node has said so.
+    pub lost: Option<String>,
+}
+
+fn stored(cluster: &str) -> Result<Configuration> {
+    let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
+    Ok(read_configuration(&mut name.config_store())?.1)
+}
+
+/// Only the node that leads has a refusal or an order, and the others repeat what it has told them.
+fn ask(client: &mut Client, stored: &Configuration, order: Option<&Order>) -> Option<Prospect> {
+    let founders = stored.founders.iter().map(|founder| founder.address);
+    let nodes =
+        BTreeSet::from_iter(stored.addresses().into_iter().chain(founders).chain(stored.returning.clone()));
+    let requests = nodes.into_iter().map(|node| (node, Request::Recover(order.cloned())));
+    let prospects = client.ask_each_within(ANSWER_WAIT, requests).into_iter().filter_map(|it| match it {
+        Ok(Response::Prospect(prospect)) => prospect,
+        _ => None,
+    });
+    prospects
+        .max_by_key(|it| (it.phase == Phase::Recovering, it.phase == Phase::Reading, it.refusal.is_some()))
+}
+
+/// How the cluster stands, if its nodes keep redo logs and have found that it cannot go on from their memory.
+pub fn prospect(cluster: &str) -> Option<Prospect> {
+    ask(&mut rpc::open(cluster, Options::default()).ok()?, &stored(cluster).ok()?, None)
+}
+
+/// Takes the whole cluster back to the last state that its disks have, and waits until it serves. The members that still
+/// live give up what they have in memory. It is refused while the cluster can go on without that.
+pub fn recover(cluster: &str, recover: Recover, mut progress: impl FnMut(&str)) -> Result<Recovered> {
+    let Recover { without, is_forced, is_empty } = recover;
+    let (mut client, first) = (rpc::open(cluster, Options::default())?, stored(cluster)?);
+    let mut order = Order { outage: first.outage(), without, is_forced, is_empty };
+    let (mut heard_at, mut refused_at, mut lost) = (Instant::now(), None, None);
+    loop {
+        let stored = stored(cluster)?;
+        if stored.map().is_some_and(|map| first.map().is_none_or(|old| old.cluster != map.cluster)) {
+            let client = Client::connect(cluster)?;
+            let (nodes, tables) = (client.description().map.members.len(), client.description().tables.len());
+            return Ok(Recovered { nodes, tables, lost });
+        }
+        // The members may yet have set some of their number aside.
+        order.outage = stored.outage();
+        match ask(&mut client, &stored, Some(&order)) {
+            Some(Prospect { refusal: Some(refusal), .. }) => {
+                let since = *refused_at.get_or_insert_with(Instant::now);
+                if since.elapsed() > REFUSAL_PATIENCE {
+                    return Err(Error::Failed(format!("nothing was done, since {refusal}")));
+                }
+            }
+            Some(prospect) => {
+                progress(&prospect.reason);
+                (heard_at, refused_at) = (Instant::now(), None);
+                lost = prospect.recovery_loses.filter(|_| prospect.phase == Phase::Recovering).or(lost);
+            }
+            None if heard_at.elapsed() > PATIENCE => {
+                return Err(Error::Failed(
+                    "nothing was done, since no node with a redo log has found the cluster unable to go on"
+                        .into(),
+                ));
+            }
+            None => {}
+        }
+        std::thread::sleep(ASKING_INTERVAL);
+    }
+}

@@ -1,0 +1,72 @@
+//! `farline recover`: brings the cluster back from its redo logs, when it may not do that by itself.
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use farline_admin::{Phase, Prospect, Recover, Recovered};
+use farline_workers::println;
+
+use crate::arguments::{Reporting, resolve};
+use crate::safety::quoted;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The nodes that still run give up what they have in memory. `farline status` says what that loses."
+)]
+pub struct Arguments {
+    #[command(flatten)]
+    reporting: Reporting,
+    // These three let a recovery go ahead that the disks cannot prove to be safe. They are unset because only an operator
+    // knows that a disk is gone for good. Give them when `status` asks for them (journal/coming-back.md).
+    /// State that these nodes have ended, and give their disks up. Without any two, nothing is lost that `sync` has confirmed
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve, value_delimiter = ',')]
+    without: Vec<SocketAddr>,
+    /// Go back to the last whole state on the disks, even if that is older than one which was durable
+    #[arg(long)]
+    force: bool,
+    /// Keep no tables
+    #[arg(long)]
+    empty: bool,
+}
+
+pub fn run(Arguments { reporting, without, force, empty }: Arguments) -> Result<()> {
+    let (cluster, mut last) = (reporting.cluster.required()?.to_string(), String::new());
+    let progress = |reason: &str| {
+        if std::mem::replace(&mut last, reason.into()) != reason {
+            eprintln!("{reason}");
+        }
+    };
+    let recovered =
+        farline_admin::recover(&cluster, Recover { without, is_forced: force, is_empty: empty }, progress)?;
+    reporting.print(&recovered, |Recovered { nodes, tables, lost }| {
+        println!("{nodes} nodes are serving, with {tables} tables");
+        lost.iter().for_each(|lost| println!("the recovery has lost {lost}"));
+    })
+}
+
+/// How a recovery stands, with any command that would take it further in the last line.
+pub fn explain(prospect: &Prospect, cluster: &str) -> String {
+    let Prospect { phase, reason, missing, recovery_loses, salvage_loses, options, .. } = prospect;
+    if *phase != Phase::Waiting {
+        return format!(
+            "the cluster cannot go on from its nodes' memory, and turns to their disks: {reason}"
+        );
+    }
+    let cluster = quoted(cluster);
+    let mut lines = vec![format!("the cluster does not come back from its disks by itself, since {reason}")];
+    if !missing.is_empty() {
+        lines.push(format!("start the nodes of {missing:?} with their disks, or bring them back if they are only paused or cut off"));
+    }
+    if let Some(loses) = salvage_loses {
+        lines.push(format!(
+            "`farline salvage --cluster {cluster}` would keep the latest updates, and lose {loses}"
+        ));
+    }
+    if let Some(loses) = recovery_loses {
+        let options = String::from_iter(options.iter().map(|option| format!(" {option}")));
+        lines.push(format!(
+            "this goes on without them, and loses {loses}:\n  farline recover --cluster {cluster}{options}"
+        ));
+    }
+    lines.join("\n")
+}

@@ -1,0 +1,57 @@
+//! What an operator is told of a cluster that cannot come back by itself (P10 and P14).
+
+use super::verdict::{Findings, Verdict, list};
+use crate::model::ids::MemberIndex;
+use crate::wire::comeback::{Order, Phase, Prospect};
+
+impl Findings<'_> {
+    /// It waits for this `reason`. The options are the mildest with which `farline recover` would go ahead.
+    pub fn prospect(&self, reason: String) -> Prospect {
+        let rolls = self.receipt().map(|receipt| vec![&receipt.roll, &receipt.former]);
+        let missing = self.missing(&rolls.unwrap_or_default());
+        let (without, plain) = (missing.clone(), Order::default());
+        let orders = [
+            plain.clone(),
+            Order { without: without.clone(), ..plain.clone() },
+            Order { is_forced: true, ..plain.clone() },
+            Order { without, is_empty: true, ..plain },
+        ];
+        let way = orders.iter().find_map(|order| Some((order, self.verdict(Some(order)).ok()?)));
+        Prospect {
+            phase: Phase::Waiting,
+            reason,
+            missing,
+            options: way.as_ref().map_or(Vec::new(), |(order, _)| options(order)),
+            recovery_loses: way.map(|(_, verdict)| self.recovery_loses(&verdict)),
+            salvage_loses: self.salvage_loses(),
+            ..Prospect::default()
+        }
+    }
+
+    pub fn recovery_loses(&self, verdict: &Verdict) -> String {
+        let Some((_, cut)) = verdict.state else { return "every table".into() };
+        let last_change = self.living().filter_map(|it| it.life).map(|it| it.last_change).max();
+        match last_change.filter(|&last| last > cut) {
+            _ if !verdict.is_proven => {
+                format!("all updates after cut {cut}, even some that `sync` has confirmed")
+            }
+            Some(last) => {
+                format!("the updates of cuts {} to {last}, which `sync` has not confirmed", cut.next())
+            }
+            None => format!("any updates after cut {cut}, none of which `sync` has confirmed"),
+        }
+    }
+
+    fn salvage_loses(&self) -> Option<String> {
+        let (map, _) = self.stored.map().zip(self.living().next())?;
+        let lives = |it: MemberIndex| self.living().any(|node| node.member.id == map.members[it.index()].id);
+        let stranded = map.shard_ids().filter(|&shard| !map.complete_replicas(shard).any(lives)).count();
+        Some(format!("the records of up to {stranded} of the {} shards", map.shards.len()))
+    }
+}
+
+fn options(order: &Order) -> Vec<String> {
+    let without = Some(format!("--without {}", list(&order.without).replace(' ', "")));
+    let flags = [(order.is_forced, "--force"), (order.is_empty, "--empty")].into_iter().filter(|it| it.0);
+    without.into_iter().filter(|_| !order.without.is_empty()).chain(flags.map(|it| it.1.into())).collect()
+}

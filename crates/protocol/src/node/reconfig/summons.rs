@@ -1,0 +1,142 @@
+//! When a node turns to the disks, and what it does for the leader of a recovery. `comeback` has the rest.
+
+use super::Reconfiguration;
+use crate::model::ids::Epoch;
+use crate::node::context::Shared;
+use crate::node::replica::Replica;
+use crate::redo::{Catalog, Errand};
+use crate::wire::comeback::{Attendance, Life, Loading, Step, Summons};
+use crate::wire::message::Response;
+use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
+use std::io;
+
+impl Reconfiguration {
+    /// P10: whether this node may help to found a cluster with no tables. It cannot tell before it has read its label.
+    pub(super) fn may_found(&self, shared: &Shared) -> bool {
+        let is_free = |cluster: Option<u64>| cluster.is_none_or(|it| self.store.known.begins_without(it));
+        shared.feed.as_ref().is_none_or(|feed| feed.last_cluster().is_some_and(is_free)) || !Rule::P10.holds()
+    }
+
+    fn may_need_comeback(&self, shared: &Shared, replica: &Replica) -> bool {
+        let has_no_way_in = || self.store.known.map().is_some() || !self.may_found(shared);
+        shared.feed.as_ref().is_some_and(|feed| feed.last_cluster().is_some())
+            && self.store.has_answered()
+            && (self.obstacle.is_some() || (replica.map().is_none() && has_no_way_in()))
+    }
+
+    /// Follows each tick.
+    pub(super) fn drive_comeback(&mut self, shared: &mut Shared, replica: &Replica, outbox: &mut Outbox) {
+        let is_needed = self.may_need_comeback(shared, replica);
+        self.comeback.drive(shared, is_needed, &mut self.store, outbox);
+    }
+
+    /// Answers a leader's call.
+    pub fn summoned(
+        &mut self,
+        shared: &mut Shared,
+        replica: &mut Replica,
+        outbox: &mut Outbox,
+        Summons { leader, prospect, step }: Summons,
+    ) -> io::Result<Response> {
+        self.comeback.hear(shared, leader, prospect);
+        let is_disk_free = self.comeback.attending.hear_disk(shared);
+        let may_go_on = self.obstacle.is_none();
+        let result = match step {
+            Some((node, epoch, _)) if node != shared.me.id || epoch < self.sealed_for(replica) => {
+                return Ok(Response::NotNow(
+                    "the node has restarted, or has gone on to a later epoch".into(),
+                ));
+            }
+            Some((_, epoch, step)) => {
+                self.take_step(shared, replica, outbox, epoch, step)?;
+                self.comeback.attending.result.clone()
+            }
+            None => {
+                // A node that is cut off must not keep the disks of a healthy cluster busy.
+                let is_idle = is_disk_free && !(may_go_on && replica.life().is_some());
+                shared.feed.iter_mut().filter(|_| is_idle).for_each(|feed| feed.send_on(Errand::Look));
+                self.comeback.attending.last.as_ref().map(|(result, _)| result.clone())
+            }
+        };
+        let (attending, status) = (&self.comeback.attending, self.status(shared, replica));
+        let members =
+            self.store.known.map().into_iter().flat_map(|map| map.members.iter().map(|it| (map.cluster, it)));
+        let ended = members.filter(|&(cluster, it)| match it.id == shared.me.id {
+            true => attending.ended_in == Some(cluster),
+            false => status.succeeds(it),
+        });
+        Ok(Response::Attendance(Box::new(Attendance {
+            member: shared.me.clone(),
+            life: replica.life().map(|(map, last_change)| Life { map, last_change, may_go_on }),
+            ended: ended.map(|(_, member)| member.id).collect(),
+            sealed: self.sealed_for(replica),
+            stock: attending.last.as_ref().and_then(|(_, stock)| stock.clone()),
+            result,
+        })))
+    }
+
+    fn sealed_for(&self, replica: &Replica) -> Epoch {
+        self.comeback.attending.step.0.max(replica.sealed)
+    }
+
+    /// Begins a step, unless it has done so already.
+    fn take_step(
+        &mut self,
+        shared: &mut Shared,
+        replica: &mut Replica,
+        outbox: &mut Outbox,
+        epoch: Epoch,
+        step: Step,
+    ) -> io::Result<()> {
+        let place = match step {
+            Step::Await => return Ok(()),
+            Step::Seal(_) => 1,
+            Step::Catalog(..) => 2,
+            Step::Load(_) => 3,
+            Step::Receive(_) => 4,
+        };
+        if (epoch, place) <= self.comeback.attending.step {
+            return Ok(());
+        }
+        self.comeback.attending.step = (epoch, place);
+        let errand = match step {
+            Step::Await => Ok(None),
+            Step::Seal(history) => {
+                if let Some(((cluster, base), _)) = replica.life().filter(|_| Rule::P11.holds()) {
+                    replica.seal(shared, cluster, base, epoch)?;
+                    shared.feed.iter_mut().for_each(|feed| feed.end_all());
+                }
+                Ok(Some(Errand::Seal(history)))
+            }
+            Step::Catalog(origin, cut) => Ok(Some(Errand::Catalog(origin, cut))),
+            Step::Load(loading) => self.make_room(shared, replica, outbox, epoch, *loading),
+            Step::Receive(receipt) => Ok(Some(Errand::Receive(receipt))),
+        };
+        self.comeback.attending.begin(shared, errand);
+        Ok(())
+    }
+
+    /// Gives up the old cluster, and makes the tables of the new. Returns what the disk is to fill those with.
+    fn make_room(
+        &mut self,
+        shared: &mut Shared,
+        replica: &mut Replica,
+        outbox: &mut Outbox,
+        epoch: Epoch,
+        Loading { map, receipt, catalog, origin, shards }: Loading,
+    ) -> Result<Option<Errand>, String> {
+        let catalog = Catalog::decode(&catalog).ok_or("the list of tables is malformed")?;
+        let mut metadata = catalog.into_metadata(map.began);
+        metadata.receipt = Some(receipt);
+        let me = map.index_of(shared.me.id).filter(|_| metadata.suits(&map)).ok_or("the map does not fit")?;
+        if let Some(((cluster, _), _)) = replica.life() {
+            (self.forgotten, self.comeback.attending.ended_in) = (Some(cluster), Some(cluster));
+        }
+        self.end_proposal();
+        (self.detector, self.obstacle) = (None, None);
+        let tables = replica.await_load(shared, outbox, epoch, (map, me), metadata);
+        let tables = tables.map_err(|error| format!("it has no room for the tables: {error}"))?;
+        Ok((!shards.is_empty()).then_some(Errand::Load(origin, tables, shards)))
+    }
+}

@@ -1,0 +1,138 @@
+//! The disk's side of a recovery: it says what it has, takes a seal, loads its chains, and takes the new receipt.
+//!
+//! It reads the files afresh, so it finds damage that the writer knows nothing of. Nothing is deleted meanwhile.
+
+use super::catalog::Catalog;
+use super::files::Files;
+use super::label::Labeller;
+use super::replay;
+use super::survey::{self, Survey};
+use crate::Time;
+use crate::model::history::History;
+use crate::model::ids::{CutNumber, ShardId};
+use crate::model::reach::Origin;
+use crate::model::receipt::Receipt;
+use crate::model::stock::Stock;
+use crate::model::table::Shape;
+use farline_verbs::Region;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The writer goes back to its own work when nobody has asked for so long.
+const ATTENTION: Duration = Duration::from_secs(3);
+/// Files that could not be read are tried again no sooner.
+const REREAD_PAUSE: Duration = Duration::from_secs(1);
+/// How much it reads before it looks for a new errand.
+const STEP_BYTES: u64 = 32 << 20;
+
+/// One step of a recovery.
+#[derive(Debug)]
+pub enum Errand {
+    /// Say what the disk has, as far as that is known, and go on finding out.
+    Look,
+    /// P11: refuse the receipts of earlier histories than this, and say all that the disk has.
+    Seal(History),
+    /// Read the catalog after this cut.
+    Catalog(Origin, CutNumber),
+    /// P13: fill these tables with these shards, each as it was after its cut.
+    Load(Origin, Vec<(Shape, Arc<Region>)>, Vec<(ShardId, CutNumber)>),
+    /// P13: sync this receipt.
+    Receive(Arc<Receipt>),
+}
+
+/// What has come of an errand.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// How many errands there have been, with that one.
+    pub(super) number: u64,
+    /// What the disk has, unless its label cannot be read.
+    pub stock: Option<Arc<Stock>>,
+    /// The catalog, if that was asked for.
+    pub result: Result<Option<Catalog>, String>,
+}
+
+#[derive(Debug, Default)]
+pub struct Errands {
+    /// A later one takes its place.
+    pending: Option<Errand>,
+    count: u64,
+    attends_until: Time,
+    /// How many parcels had been written when it began, and when it ended if it has.
+    survey: Option<(Survey, u64, Option<Time>)>,
+    pub outcome: Option<Arc<Outcome>>,
+}
+
+impl Errands {
+    pub fn take(&mut self, errand: Errand) {
+        (self.pending, self.count) = (Some(errand), self.count + 1);
+    }
+
+    /// Follows the writing of so many `parcels`. While a recovery may be going on, it returns when to come again.
+    pub fn step(
+        &mut self,
+        now: Time,
+        files: &mut dyn Files,
+        labeller: &mut Labeller,
+        (listed, parcels): (Result<(), String>, u64),
+    ) -> Option<Time> {
+        if self.pending.is_some() {
+            self.attends_until = now + ATTENTION;
+        } else if now >= self.attends_until {
+            self.survey = None;
+            return None;
+        }
+        let may_reread = matches!(self.pending, Some(Errand::Look | Errand::Seal(_)));
+        self.survey.take_if(|(survey, written, ended)| {
+            let is_doubted = survey.has_failed_to_read() && ended.is_some_and(|it| now >= it + REREAD_PAUSE);
+            may_reread && (*written != parcels || is_doubted)
+        });
+        let is_read = listed.and_then(|()| self.read(now, files, parcels));
+        let is_reading = is_read == Ok(false);
+        if let Some(errand) = self.pending.take_if(|it| !is_reading || matches!(it, Errand::Look)) {
+            let result = is_read.and_then(|_| self.carry_out(now, files, labeller, errand));
+            let holdings = self.survey.as_ref().filter(|it| it.2.is_some()).map(|it| it.0.holdings());
+            let stock = labeller.label().map(|label| Arc::new(label.stock(holdings)));
+            self.survey.take_if(|_| result.is_err());
+            self.outcome = Some(Arc::new(Outcome { number: self.count, stock, result }));
+            // A load takes long, and the next step's clock will show that.
+            return Some(now);
+        }
+        Some(if is_reading { now } else { self.attends_until })
+    }
+
+    /// Returns whether it has read all the files.
+    fn read(&mut self, now: Time, files: &mut dyn Files, parcels: u64) -> Result<bool, String> {
+        let (survey, _, ended) = match &mut self.survey {
+            Some(begun) => begun,
+            none => {
+                let lengths =
+                    survey::lengths(files).map_err(|it| format!("its files cannot be listed: {it}"))?;
+                none.insert((Survey::of(lengths), parcels, None))
+            }
+        };
+        if ended.is_none() && !survey.step(files, STEP_BYTES) {
+            *ended = Some(now);
+        }
+        Ok(ended.is_some())
+    }
+
+    fn carry_out(
+        &self,
+        now: Time,
+        files: &mut dyn Files,
+        labeller: &mut Labeller,
+        errand: Errand,
+    ) -> Result<Option<Catalog>, String> {
+        let (survey, ..) = self.survey.as_ref().expect("it has begun to read");
+        match errand {
+            Errand::Look => {}
+            Errand::Seal(history) => labeller.seal(now, files, history)?,
+            Errand::Catalog(origin, cut) => {
+                return replay::replay_catalog(files, survey, (origin, cut)).map(Some);
+            }
+            Errand::Load(origin, tables, shards) => replay::load(files, survey, origin, &tables, &shards)?,
+            Errand::Receive(receipt) => labeller.receive(now, files, receipt)?,
+        }
+        Ok(None)
+    }
+}
