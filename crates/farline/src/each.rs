@@ -81,10 +81,10 @@ impl<'a> Feed<'a> {
     fn start(&mut self, client: &mut Client, first: Token, rows: Range<usize>) -> Result<()> {
         let handover = self.work.handover().of_one_update();
         let token =
-            |row| (row, Token { serial: first.serial.wrapping_add(row as u64), tag: first.tag + row as u64 });
+            |row| Token { serial: first.serial.wrapping_add(row as u64), tag: first.tag + row as u64 };
         let mut client = client.until(self.deadline);
         let lifetime = client.lifetime(true);
-        client.start_rows(lifetime, Some(handover), &self.checked, rows.clone().map(token))?;
+        client.start_rows(lifetime, Some(handover), &self.checked, rows.clone(), token)?;
         self.rows.start = rows.end;
         Ok(())
     }
@@ -194,8 +194,8 @@ impl Client {
         if tags.len() < rows {
             return Err(Error::Invalid(format!("there are {rows} rows but only {} tags", tags.len())));
         }
-        let tokens = (first_serial..).zip(tags).map(|(serial, tag)| Token { serial, tag });
-        self.start_rows(lifetime, None, &checked, tokens.enumerate()).map(|()| self.untaken += rows)
+        let token = |row: usize| Token { serial: first_serial + row as u64, tag: tags[row] };
+        self.start_rows(lifetime, None, &checked, 0..rows, token).map(|()| self.untaken += rows)
     }
 
     /// The serials of so many rows, which [`next_row`](Self::next_row) will bring.

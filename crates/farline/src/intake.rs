@@ -9,7 +9,7 @@ use crate::{Client, Error, Handover, RecordId, Result, Snapshot, Update, Updates
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, READ_WORDS_MAX, ReadOptions, Selection, Token};
 use farline_protocol::model::bounded::{BOUNDED_STEPS_MAX, FETCHES_MAX, Receipt};
-use farline_protocol::model::form::{Filled, Form};
+use farline_protocol::model::form::{Filled, Form, Rows};
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{Action, STEPS_MAX, Step};
 use farline_protocol::wire::forwarding::Errand;
@@ -19,6 +19,8 @@ use std::sync::Arc;
 
 /// To take a longer update in may last long enough to pass for a stop, unless the watcher is awake.
 const UNWATCHED_STEPS_MAX: usize = 1024;
+/// The engine is given rows of about so many steps at a time, which stay in the nearest cache on their way.
+const STEPS_AT_A_TIME: usize = 1024;
 /// A client keeps room for so many records and sets between its calls.
 const SPARE_ITEMS_MAX: usize = 1 << 21;
 /// So many records of any size fit in one read.
@@ -74,32 +76,40 @@ impl Intake<'_> {
         self.driver.engine.run_errand(errand, token, self.time.clone(), &steps, self.guard.place(), receipts);
     }
 
-    #[inline]
-    fn take_filled(&mut self, token: Token, update: Filled) {
-        if self.guard.is_due(self.now) {
-            return self.take_steps(token, &Vec::from_iter(update.steps()), update.receipts);
+    fn take_rows(&mut self, checked: &Checked, rows: Range<usize>, token_of: impl Fn(usize) -> Token) {
+        let Checked { updates, form, first_receipts } = checked;
+        let (mut tokens, mut places, mut operands, mut receipts) = Default::default();
+        let Some(form) = form else {
+            let mut steps = Vec::new();
+            return rows.for_each(|row| {
+                updates.receipts_of(row..row + 1, first_receipts, &mut receipts);
+                updates.spell_out(row, &mut steps);
+                self.take_steps(token_of(row), &steps, &receipts);
+            });
+        };
+        let at_a_time = STEPS_AT_A_TIME.div_ceil(1 + form.steps().len());
+        for start in rows.clone().step_by(at_a_time) {
+            let next = start..rows.end.min(start + at_a_time);
+            updates.receipts_of(next.clone(), first_receipts, &mut receipts);
+            updates.fill(next.clone(), &mut places, &mut operands);
+            Vec::clear(&mut tokens);
+            tokens.extend(next.clone().map(&token_of));
+            self.take_column(
+                &tokens,
+                Rows { form, count: next.len(), places: &places, operands: &operands, receipts: &receipts },
+            );
         }
-        self.driver.engine.update_filled(token, self.time.clone(), update, self.guard.place());
     }
 
-    fn take_rows(&mut self, checked: &Checked, rows: impl Iterator<Item = (usize, Token)>) {
-        let Checked { updates, form, first_receipts } = checked;
-        let mut places = vec![Place::default(); form.as_ref().map_or(0, |form| form.records())];
-        let (mut operands, mut steps) = (vec![0; updates.sample.len()], Vec::new());
-        let mut receipts = Vec::new();
-        for (row, token) in rows {
-            updates.receipts_of(row, first_receipts, &mut receipts);
-            if let Some(form) = form {
-                updates.fill(row, &mut places, &mut operands);
-                self.take_filled(
-                    token,
-                    Filled { form, places: &places, operands: &operands, receipts: &receipts },
-                );
-            } else {
-                updates.spell_out(row, &mut steps);
-                self.take_steps(token, &steps, &receipts);
-            }
+    /// There must be a row. If it is time for a sign of life, the first takes it along.
+    #[inline]
+    fn take_column(&mut self, tokens: &[Token], rows: Rows) {
+        let signed = usize::from(self.guard.is_due(self.now));
+        if signed > 0 {
+            self.take_steps(tokens[0], &Vec::from_iter(rows.row(0).steps()), rows.row(0).receipts);
         }
+        let rest = rows.slice(signed..rows.count);
+        self.driver.engine.update_each(&tokens[signed..], self.time.clone(), rest, self.guard.place());
     }
 }
 
@@ -247,7 +257,7 @@ impl Client {
     pub(crate) fn start_filled(&mut self, token: Token, handover: Handover, update: Filled) -> Result<()> {
         let lifetime = self.lifetime(is_awaited(token));
         self.check_places(update.places.iter().copied())?;
-        self.take_in(lifetime, Some(handover), |intake| intake.take_filled(token, update))
+        self.take_in(lifetime, Some(handover), |intake| intake.take_column(&[token], update.as_rows()))
     }
 
     pub(crate) fn check_updates<'a>(&mut self, updates: &'a Updates) -> Result<Checked<'a>> {
@@ -258,7 +268,8 @@ impl Client {
             form: updates.form().map(Arc::new),
             first_receipts: updates.renew_receipts(),
         };
-        (0..updates.rows())
+        // Rows of one form are equally long.
+        (0..if checked.form.is_some() { updates.rows().min(1) } else { updates.rows() })
             .try_for_each(|row| check_length(checked.length(row), |kind| updates.count(row, kind)))?;
         self.check_places(updates.highest_places())?;
         Ok(checked)
@@ -270,9 +281,10 @@ impl Client {
         lifetime: Range<Time>,
         handover: Option<Handover>,
         checked: &Checked,
-        rows: impl Iterator<Item = (usize, Token)>,
+        rows: Range<usize>,
+        token_of: impl Fn(usize) -> Token,
     ) -> Result<()> {
-        self.take_in(lifetime, handover, |intake| intake.take_rows(checked, rows))
+        self.take_in(lifetime, handover, |intake| intake.take_rows(checked, rows, token_of))
     }
 
     #[inline]

@@ -273,17 +273,28 @@ impl<'a> Updates<'a> {
             .then(|| Form::of(&self.sample.steps, &mut Vec::new()))
     }
 
-    /// What fills that form in for one row.
+    /// Leaves what fills that form in for some `rows` in `places` and `operands`.
     #[inline]
-    pub(crate) fn fill(&self, row: usize, places: &mut [Place], operands: &mut [u64]) {
-        places
-            .iter_mut()
-            .zip(&self.records)
-            .for_each(|(place, (shape, ids))| *place = shape.place(ids.word(row)));
+    pub(crate) fn fill(&self, rows: Range<usize>, places: &mut Vec<Place>, operands: &mut Vec<u64>) {
+        let (records, steps) = (self.records.len(), self.sample.len());
+        places.resize(rows.len() * records, Place::default());
+        operands.resize(rows.len() * steps, 0);
+        for (record, (shape, ids)) in self.records.iter().enumerate() {
+            for (own, row) in places.chunks_exact_mut(records).zip(rows.clone()) {
+                own[record] = shape.place(ids.word(row));
+            }
+        }
         for clause in &self.clauses {
-            match &mut operands[clause.steps.clone()] {
-                [only] if clause.field.bytes == 8 => *only = clause.values.word(row),
-                several => several.iter_mut().zip(clause.operands(row)).for_each(|(to, from)| *to = from),
+            let all = operands.chunks_exact_mut(steps).zip(rows.clone());
+            if clause.steps.len() == 1 && clause.field.bytes == 8 {
+                all.for_each(|(own, row)| own[clause.steps.start] = clause.values.word(row));
+                continue;
+            }
+            for (own, row) in all {
+                own[clause.steps.clone()]
+                    .iter_mut()
+                    .zip(clause.operands(row))
+                    .for_each(|(to, from)| *to = from);
             }
         }
     }
@@ -301,17 +312,19 @@ impl<'a> Updates<'a> {
             .collect()
     }
 
-    /// Leaves those of one row in `receipts`.
+    /// Leaves those of some `rows` in `receipts`.
     #[inline]
     pub(crate) fn receipts_of(
         &self,
-        row: usize,
+        rows: Range<usize>,
         firsts: &[(usize, bounded::Receipt)],
         receipts: &mut Vec<bounded::Receipt>,
     ) {
         receipts.clear();
-        for (clause, first) in firsts {
-            receipts.extend(self.clauses[*clause].items_of(row).filter_map(|item| first.sibling(item)));
+        for row in rows.take_while(|_| !firsts.is_empty()) {
+            for (clause, first) in firsts {
+                receipts.extend(self.clauses[*clause].items_of(row).filter_map(|item| first.sibling(item)));
+            }
         }
     }
 

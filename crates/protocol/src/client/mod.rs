@@ -32,7 +32,7 @@ pub use selection::Selection;
 
 use crate::Time;
 use crate::model::bounded::Receipt;
-use crate::model::form::Filled;
+use crate::model::form::{Filled, Rows};
 use crate::model::forms::Forms;
 use crate::model::lines::Lines;
 use crate::model::stages::{Census, Stage, StageTimes};
@@ -291,18 +291,33 @@ impl ClientEngine {
         update: Filled,
         guard: Option<Place>,
     ) {
-        self.shared.stage_times.note_update();
+        self.shared.stage_times.note_updates(1);
         let has_lapsed = time.start < self.lapsed_before;
         let places = guard.into_iter().chain(update.places.iter().copied());
         match self.refusal(places).or(has_lapsed.then_some(Failure::Paused)) {
             Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
-            None => self.writer.submit(
-                errand,
-                token,
-                time.start..time.end.saturating_sub(self.excused),
-                update,
-                guard,
-            ),
+            None => {
+                let time = time.start..time.end.saturating_sub(self.excused);
+                self.writer.submit(errand, &[token], time, update.as_rows(), guard);
+            }
+        }
+    }
+
+    /// Carries out many updates of one form, each as a step of its own. They have one of the `tokens` each.
+    #[inline]
+    pub fn update_each(&mut self, tokens: &[Token], time: Range<Time>, rows: Rows, guard: Option<Place>) {
+        assert_eq!(tokens.len(), rows.count, "each update has a token");
+        // But for lost records, the first row stands for all.
+        let has_losses = self.view.as_ref().is_some_and(|view| view.has_losses);
+        let telling = rows.slice(0..if has_losses { rows.count } else { rows.count.min(1) }).places;
+        let is_refused = || self.refusal(guard.iter().chain(telling).copied()).is_some();
+        if rows.count > 0 && time.start >= self.lapsed_before && !is_refused() {
+            self.shared.stage_times.note_updates(rows.count);
+            let time = time.start..time.end.saturating_sub(self.excused);
+            return self.writer.submit(Errand::Update, tokens, time, rows, guard);
+        }
+        for (row, &token) in tokens.iter().enumerate() {
+            self.update_filled(token, time.clone(), rows.row(row), guard);
         }
     }
 

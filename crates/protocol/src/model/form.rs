@@ -78,7 +78,10 @@ pub struct Form {
     steps: Vec<FormStep>,
     records: Vec<FormRecord>,
     locked: Vec<Locked>,
+    /// For each record, its place among those.
+    lock_numbers: Vec<u32>,
     tests: Vec<u32>,
+    plain_edits: Vec<u32>,
     edits: Vec<FormEdit>,
     bounded: BoundedPart,
     load_bytes: usize,
@@ -103,6 +106,11 @@ impl Form {
             steps: numbered,
             records: places.iter().map(|place| FormRecord { table: place.table, edits: 0..0 }).collect(),
             tests: (0..).zip(steps).filter(|(_, step)| step.change().is_none()).map(|it| it.0).collect(),
+            plain_edits: (0..)
+                .zip(steps)
+                .filter(|it| matches!(it.1.action, Action::Plain(_)))
+                .map(|it| it.0)
+                .collect(),
             load_bytes: load_bytes(steps),
             is_a_race: is_a_race(steps),
             ..Form::default()
@@ -144,6 +152,7 @@ impl Form {
                     1_u64.checked_shl(slot::position(step.span.word()) as u32).unwrap_or(ALL_WORDS);
             }
         }
+        self.lock_numbers = positions;
     }
 
     fn group_edits(&mut self, steps: &[Step]) {
@@ -188,6 +197,18 @@ impl Form {
     #[inline]
     pub fn locked(&self) -> &[Locked] {
         &self.locked
+    }
+
+    /// Which of those has the record of a step on a plain field.
+    #[inline]
+    pub fn lock_of(&self, step: u32) -> usize {
+        self.lock_numbers[self.steps[step as usize].record as usize] as usize
+    }
+
+    /// The numbers of the steps that change plain fields, in order.
+    #[inline]
+    pub fn plain_edits(&self) -> &[u32] {
+        &self.plain_edits
     }
 
     /// The numbers of the steps that are conditions or parts of them, in order.
@@ -235,7 +256,55 @@ pub struct Filled<'a> {
     pub receipts: &'a [Receipt],
 }
 
-impl Filled<'_> {
+/// Any number of updates of one form. Each array has what [`Filled`] has, for each row in turn.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct Rows<'a> {
+    pub form: &'a Arc<Form>,
+    pub count: usize,
+    pub places: &'a [Place],
+    pub operands: &'a [u64],
+    pub receipts: &'a [Receipt],
+}
+
+impl<'a> Rows<'a> {
+    /// Some of them.
+    #[inline]
+    #[must_use]
+    pub fn slice(self, rows: Range<usize>) -> Rows<'a> {
+        let items = |width: usize| rows.start * width..rows.end * width;
+        let receipts = if self.receipts.is_empty() { 0 } else { self.receipts.len() / self.count };
+        Rows {
+            form: self.form,
+            count: rows.len(),
+            places: &self.places[items(self.form.records.len())],
+            operands: &self.operands[items(self.form.steps.len())],
+            receipts: &self.receipts[items(receipts)],
+        }
+    }
+
+    /// One of them.
+    #[inline]
+    pub fn row(self, row: usize) -> Filled<'a> {
+        let Rows { form, places, operands, receipts, .. } = self.slice(row..row + 1);
+        Filled { form, places, operands, receipts }
+    }
+}
+
+impl<'a> Filled<'a> {
+    /// The same, as one row.
+    #[inline]
+    pub fn as_rows(self) -> Rows<'a> {
+        let Filled { form, places, operands, receipts } = self;
+        Rows { form, count: 1, places, operands, receipts }
+    }
+
+    /// The records whose locks it needs.
+    #[inline]
+    pub fn locked(self) -> impl Iterator<Item = Place> {
+        self.form.locked.iter().map(move |locked| self.places[locked.record as usize])
+    }
+
     /// The step with this number.
     #[inline]
     pub fn step(self, number: usize) -> Step {

@@ -99,8 +99,8 @@ impl StageTimes {
     }
 
     #[inline]
-    pub(crate) fn note_update(&mut self) {
-        self.0[UPDATES] += 1.0;
+    pub(crate) fn note_updates(&mut self, count: usize) {
+        self.0[UPDATES] += count as f64;
     }
 
     /// So many operations have stayed where they were for this `time`.
@@ -167,7 +167,7 @@ mod tests {
     #[test]
     fn means_survive_the_way_to_the_sequencer_and_garbage_counts_as_nothing() {
         let (mut times, mut census) = (StageTimes::default(), Census::default());
-        (0..4).for_each(|_| times.note_update());
+        times.note_updates(4);
         census[Stage::Lock as usize] = 2;
         times.pass(Duration::from_millis(500), &census);
         let heard = StageTimes::from_line(times.to_line()) + StageTimes::from_line([u64::MAX; 8]);

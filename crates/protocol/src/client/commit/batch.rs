@@ -1,7 +1,8 @@
 //! One batch, from its post to its report. Its updates have all been decided, but for their conditions on bounded counters.
 
-use super::pending::{self, Boxed};
+use super::column::{self, Boxed, Column, Fate, Row};
 use super::petitioning::Petitioning;
+use super::queue::Queue;
 use super::queues::Queues;
 use super::request::{Kind, Sender};
 use crate::Time;
@@ -22,15 +23,6 @@ use farline_verbs::WorkRequest;
 use farline_verbs::rules::Rule;
 use smallvec::SmallVec;
 
-#[derive(Debug)]
-struct Decided {
-    pending: Boxed,
-    outcome: Outcome,
-    /// L5: it can be reported without the batch's own cut once this one has closed. For most it is [`CutNumber::END`].
-    ground: CutNumber,
-    guard: Guard,
-}
-
 /// A witness that is asked whether the session still stands, and has yet to answer.
 #[derive(Clone, Copy, Debug)]
 struct Voucher {
@@ -48,9 +40,13 @@ pub struct Batch {
     pub load_bytes: usize,
     /// Whether the sequencer may have been told.
     pub is_ready: bool,
-    decided: Vec<Decided>,
-    /// How many of its updates were refused, including those that have been reported.
+    /// Its updates that have yet to be reported, each with its fate.
+    pub decided: Queue,
+    /// How many of all its updates commit whatever the arbiter rules, and how many were refused.
+    unguarded: u64,
     refused: u64,
+    /// L5: the earliest cut on which a refusal rests that has yet to be reported.
+    least_ground: CutNumber,
     vouchers: SmallVec<[Voucher; 5]>,
     /// E9: how many of them it can do without.
     spare_vouchers: usize,
@@ -66,15 +62,28 @@ impl Batch {
     pub fn begin(&mut self, number: BatchNumber, unreported: usize) {
         assert!(self.decided.is_empty(), "a batch is reused only when all its updates have been reported");
         (self.number, self.is_ready, self.refused, self.closed) = (number, false, 0, None);
+        (self.unguarded, self.least_ground) = (0, CutNumber::END);
         self.vouchers.clear();
         self.forwarding.clear();
         self.petitioning.begin(unreported);
     }
 
+    /// Takes the fate of an update that is about to be added.
     #[inline]
-    pub fn add(&mut self, pending: Boxed, outcome: Outcome, ground: CutNumber, guard: Guard) {
-        self.refused += u64::from(outcome != Outcome::Committed);
-        self.decided.push(Decided { pending, outcome, ground, guard });
+    pub fn count(&mut self, fate: Fate) {
+        match fate {
+            Fate::Commits { guard, .. } => self.unguarded += u64::from(guard == Guard::NONE),
+            Fate::Refused { ground, .. } => {
+                (self.refused, self.least_ground) = (self.refused + 1, self.least_ground.min(ground))
+            }
+            Fate::Open | Fate::Gone => unreachable!("a batch has only updates that are decided"),
+        }
+    }
+
+    #[inline]
+    pub fn add(&mut self, mut decided: Boxed) {
+        decided.holds.clear();
+        self.decided.push_back(decided);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -82,22 +91,23 @@ impl Batch {
     }
 
     pub fn updates(&self) -> usize {
-        self.decided.len()
+        self.decided.updates()
     }
 
-    pub fn pending(&mut self) -> impl Iterator<Item = &mut Boxed> {
-        self.decided.iter_mut().map(|update| &mut update.pending)
-    }
-
-    /// When each of its updates was handed over.
+    /// When each of its columns was handed over.
     pub fn handovers(&self) -> impl Iterator<Item = Time> {
-        self.decided.iter().map(|update| update.pending.handed_over)
+        self.decided.columns().iter().map(|column| column.terms.handed_over)
     }
 
     /// The records whose locks it is to free, each with the wave that has most likely won it.
     pub fn locks(&self) -> impl Iterator<Item = (Place, WaveNumber)> {
-        let committed = self.decided.iter().filter(|update| update.outcome == Outcome::Committed);
-        committed.flat_map(|Decided { pending, .. }| pending.locked().map(|place| (place, pending.won_in)))
+        let committed = self.decided.columns().iter().flat_map(|column| {
+            column.present().filter_map(|(number, row)| match row.fate {
+                Fate::Commits { won_in, .. } => Some((column.filled(number), won_in)),
+                _ => None,
+            })
+        });
+        committed.flat_map(|(update, won_in)| update.locked().map(move |place| (place, won_in)))
     }
 
     /// R4 and E1: whether every member can come by its entries. Where none may lag, it waits for its vouchers too.
@@ -118,7 +128,7 @@ impl Batch {
         };
         self.delivery.posts.encode(map, sender.session.incarnation, self.number, changes, enclosures);
         self.delivery.begin(shared.now);
-        if self.refused > 0 && self.decided.iter().any(|update| update.ground < CutNumber::END) {
+        if self.least_ground < CutNumber::END {
             self.vouchers.extend(map.witnesses().iter().map(|&member| Voucher {
                 member,
                 is_sequencer: member == map.sequencer(),
@@ -188,26 +198,43 @@ impl Batch {
     }
 
     /// Reports the refusals that rest on no later cut than `closed`, which has been vouched for.
-    pub fn report_refusals(&mut self, shared: &mut Shared, queues: &mut Queues, closed: CutNumber) {
-        let is_sure = |update: &mut Decided| {
-            update.ground < CutNumber::END && (update.ground <= closed || !Rule::L5.holds())
-        };
-        if self.refused > 0 {
-            self.decided.extract_if(.., is_sure).for_each(|it| queues.report(shared, it.pending, it.outcome));
+    pub fn report_refusals(&mut self, shared: &mut Shared, closed: CutNumber) {
+        let is_sure = |ground| ground < CutNumber::END && (ground <= closed || !Rule::L5.holds());
+        if !is_sure(self.least_ground) {
+            return;
         }
+        self.least_ground = CutNumber::END;
+        self.decided.retain(|column| {
+            for number in 0..column.rows.len() {
+                let Row { token, fate: Fate::Refused { condition, ground } } = column.rows[number] else {
+                    continue;
+                };
+                if is_sure(ground) {
+                    column.report(shared, token, Outcome::Refused { condition: condition as usize });
+                    column.drop_row(number);
+                } else {
+                    self.least_ground = self.least_ground.min(ground);
+                }
+            }
+            true
+        });
     }
 
     /// R5: all else is reported only once the batch's cut has closed.
     pub fn report(&mut self, shared: &mut Shared, queues: &mut Queues) {
-        let mut updates = self.decided.drain(..);
-        while let Some(Decided { pending, outcome, guard, .. }) = updates.next() {
-            pending::prefetch(updates.as_slice().get(PREFETCH_AHEAD).map(|later| &later.pending));
-            let outcome = if outcome == Outcome::Committed {
-                self.petitioning.outcome(&pending, guard)
-            } else {
-                outcome
-            };
-            queues.report(shared, pending, outcome);
+        while let Some(column) = self.decided.pop_front() {
+            column::prefetch(self.decided.columns().get(PREFETCH_AHEAD));
+            for (number, &Row { token, fate }) in column.rows.iter().enumerate() {
+                let outcome = match fate {
+                    Fate::Commits { .. } if self.petitioning.ruling.is_none() => Outcome::Committed,
+                    Fate::Commits { guard, .. } => self.petitioning.outcome(column.filled(number), guard),
+                    Fate::Refused { condition, .. } => Outcome::Refused { condition: condition as usize },
+                    Fate::Gone => continue,
+                    Fate::Open => unreachable!("a batch has only updates that are decided"),
+                };
+                column.report(shared, token, outcome);
+            }
+            queues.boxes.keep(column);
         }
     }
 
@@ -229,42 +256,53 @@ impl Batch {
         }
     }
 
-    pub fn expire(&mut self, shared: &mut Shared) {
-        self.decided.retain_mut(|Decided { pending, outcome, .. }| {
-            if pending.deadline > shared.passed {
-                return true;
+    pub fn expire(&mut self, shared: &mut Shared, queues: &mut Queues) {
+        let passed = shared.passed;
+        let is_late = |column: &Column| column.terms.deadline <= passed && !column.terms.overdue;
+        if !self.decided.columns().iter().any(|column| is_late(column)) {
+            return;
+        }
+        self.decided.divide(&mut queues.boxes, |column, row| is_late(column) && is_posted(column, row));
+        self.decided.retain(|column| match (is_late(column), is_posted(column, column.first())) {
+            (false, _) => true,
+            (true, true) => {
+                column.give_up(shared);
+                true
             }
-            let posted = *outcome == Outcome::Committed;
-            if posted {
-                pending.give_up(shared)
-            } else {
-                pending.fail(shared, Failure::TimedOut)
+            (true, false) => {
+                column.fail(shared, Failure::TimedOut);
+                false
             }
-            posted
         });
     }
 
     /// Counts the updates that it has decided. The sequencer counts the guarded ones.
     pub fn add_statistics(&self, statistics: &mut Statistics) {
-        statistics.committed += self
-            .decided
-            .iter()
-            .filter(|it| it.outcome == Outcome::Committed && it.guard == Guard::NONE)
-            .count() as u64;
+        statistics.committed += self.unguarded;
         statistics.refused += self.refused;
     }
 
     /// The batch is in no cut, and never will be.
     pub fn undo(&mut self, shared: &mut Shared, queues: &mut Queues) {
-        self.decided.drain(..).rev().for_each(|update| queues.try_again(shared, update.pending));
+        self.decided.drain().rev().for_each(|column| queues.try_again(shared, column));
     }
 
     /// There is no way left to learn whether the batch was in a cut.
     pub fn give_up(&mut self, shared: &mut Shared, queues: &mut Queues) {
-        let posted = self.decided.extract_if(.., |update| update.outcome == Outcome::Committed);
-        posted.for_each(|mut update| update.pending.give_up(shared));
+        self.decided.divide(&mut queues.boxes, is_posted);
+        self.decided.retain(|column| {
+            let are_posted = is_posted(column, column.first());
+            if are_posted {
+                column.give_up(shared);
+            }
+            !are_posted
+        });
         self.undo(shared, queues);
     }
+}
+
+fn is_posted(column: &Column, row: usize) -> bool {
+    matches!(column.rows[row].fate, Fate::Commits { .. })
 }
 
 fn ask_to_vouch(request: &mut WorkRequest) {

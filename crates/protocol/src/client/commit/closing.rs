@@ -37,7 +37,7 @@ impl Writer {
         let mut vouched = None;
         for batch in self.batches.iter_mut().rev() {
             vouched = vouched.max(batch.take_vouched(lateness));
-            vouched.inspect(|&closed| batch.report_refusals(shared, &mut self.queues, closed));
+            vouched.inspect(|&closed| batch.report_refusals(shared, closed));
         }
         if let Some(sent) = self.acknowledgements.pulse.queued_since() {
             self.window.note_queue(shared.now, sent, self.under_way_bytes());
@@ -94,14 +94,14 @@ impl Writer {
         self.acknowledgements.ready_bytes = ready.clone().map(|batch| batch.load_bytes).sum();
         let (now, forwarded) = (shared.now, &self.queues.forwarded);
         let handovers =
-            ready.flat_map(Batch::handovers).chain(forwarded.values().map(|pending| pending.handed_over));
+            ready.flat_map(Batch::handovers).chain(forwarded.values().map(|update| update.terms.handed_over));
         let work = Work {
             batches: &self.batches,
             is_under_way: !self.is_idle(),
             is_forwarded: !forwarded.is_empty(),
             only_awaits_turn: forwarded.len() == 1
                 && self.updates() == 1
-                && forwarded.values().all(|pending| pending.errand == Errand::AwaitTurn),
+                && forwarded.values().all(|update| update.terms.errand == Errand::AwaitTurn),
             awaits_settling: self.awaits_settling(),
             first_stop: || pauses.first_stop(now, || handovers.min()),
         };

@@ -1,17 +1,17 @@
 //! Ends the updates whose time is up: at their deadlines, when they are interrupted, and after a pause.
 
 use super::Writer;
-use super::batch::Batch;
-use super::pending::{Boxed, Pending};
+use super::column::Column;
+use super::queue::Queue;
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::{Failure, Token};
 use crate::client::pauses::Pauses;
 use crate::timing::{HARMLESS_PAUSE, HEARTBEAT_INTERVAL, READY_AGE_MAX, VIEW_STALE_AFTER};
 
-/// For each update, so much time passes at least between two looks at all deadlines. Otherwise the looks at a deep
+/// For each column, so much time passes at least between two looks at all deadlines. Otherwise the looks at a deep
 /// queue, some of which is always late, would leave no time to send the rest.
-const LOOK_INTERVAL_PER_UPDATE: Time = Time::from_nanos(200);
+const LOOK_INTERVAL_PER_COLUMN: Time = Time::from_nanos(200);
 /// From its first lock to its report, an update seldom takes longer than so many usual commits.
 const COMMITS_TO_FINISH: u32 = 3;
 
@@ -28,36 +28,57 @@ impl Writer {
         if passed < self.next_look {
             return;
         }
-        let mut is_in_time = |pending: &Pending| {
-            let late = pending.deadline <= passed;
+        let mut is_in_time = |column: &mut Column| {
+            let late = column.terms.deadline <= passed;
             if late {
-                pending.fail(shared, Failure::TimedOut);
+                column.fail(shared, Failure::TimedOut);
             }
             !late
         };
         self.queues.retain_unsent(&mut is_in_time);
-        self.locking.retain(|pending| is_in_time(pending));
-        self.batches.iter_mut().for_each(|batch| batch.expire(shared));
-        self.queues
-            .forwarded
-            .values_mut()
-            .filter(|pending| pending.deadline <= passed)
-            .for_each(|pending| pending.give_up(shared));
-        let deadlines = self.all_pending().filter(|pending| !pending.overdue).map(|pending| pending.deadline);
+        self.locking.retain(is_in_time);
+        self.batches.iter_mut().for_each(|batch| batch.expire(shared, &mut self.queues));
+        let forwarded = self.queues.forwarded.values_mut();
+        forwarded.filter(|update| update.terms.deadline <= passed).for_each(|update| update.give_up(shared));
+        let under_way = self.batches.iter().map(|batch| &batch.decided).chain([&self.locking.updates]);
+        let all = self.queues.all().chain(under_way.flat_map(Queue::columns));
+        let deadlines = all.filter(|column| !column.terms.overdue).map(|column| column.terms.deadline);
         let (first, count) = deadlines.fold((Time::MAX, 0), |(first, count), it| (first.min(it), count + 1));
-        self.next_look = first.max(passed.saturating_add(LOOK_INTERVAL_PER_UPDATE * count));
+        self.next_look = first.max(passed.saturating_add(LOOK_INTERVAL_PER_COLUMN * count));
     }
 
-    fn all_pending(&mut self) -> impl Iterator<Item = &mut Boxed> {
-        let batched = self.batches.iter_mut().flat_map(Batch::pending);
-        self.queues.all().chain(&mut self.locking.updates).chain(batched)
+    /// Lets `visit` change the terms of each column that has holds, is in a batch or is with the combiner.
+    fn visit_under_way(&mut self, mut visit: impl FnMut(&mut Column)) {
+        for queue in
+            self.batches.iter_mut().map(|batch| &mut batch.decided).chain([&mut self.locking.updates])
+        {
+            queue.retain(|column| {
+                visit(column);
+                true
+            });
+        }
+        self.queues.forwarded.values_mut().for_each(|update| visit(update));
     }
 
     /// Ends the `chosen` updates as though their deadlines had passed.
     pub fn interrupt(&mut self, shared: &mut Shared, chosen: impl Fn(Token) -> bool) {
-        self.all_pending()
-            .filter(|pending| chosen(pending.token))
-            .for_each(|pending| pending.deadline = Time::ZERO);
+        let is_chosen = |column: &Column, row: usize| chosen(column.rows[row].token);
+        self.queues.divide(is_chosen);
+        for queue in
+            self.batches.iter_mut().map(|batch| &mut batch.decided).chain([&mut self.locking.updates])
+        {
+            queue.divide(&mut self.queues.boxes, is_chosen);
+        }
+        let end = |column: &mut Column| {
+            if is_chosen(column, column.first()) {
+                column.terms.deadline = Time::ZERO;
+            }
+        };
+        self.visit_under_way(end);
+        self.queues.retain_unsent(|column| {
+            end(column);
+            true
+        });
         (shared.passed, self.next_look) = (Time::ZERO, Time::ZERO);
         self.expire(shared);
     }
@@ -78,10 +99,10 @@ impl Writer {
         if moment <= self.busy_since {
             return;
         }
-        self.queues.retain_unsent(|pending| {
-            let has_lapsed = pending.handed_over < moment;
+        self.queues.retain_unsent(|column| {
+            let has_lapsed = column.terms.handed_over < moment;
             if has_lapsed {
-                pending.fail(shared, |_| Failure::Paused);
+                column.fail(shared, |_| Failure::Paused);
             }
             !has_lapsed
         });
@@ -91,10 +112,7 @@ impl Writer {
     pub fn lapse(&mut self, shared: &mut Shared, moment: Time) {
         self.end_unsent(shared, moment);
         let mut is_under_way = false;
-        let batched = self.batches.iter_mut().flat_map(Batch::pending).chain(&mut self.locking.updates);
-        for pending in batched.chain(self.queues.forwarded.values_mut()) {
-            is_under_way |= pending.lapse_if_before(moment);
-        }
+        self.visit_under_way(|column| is_under_way |= column.lapse_if_before(moment));
         // If cuts stood still meanwhile, it still has its session. Joining again evicts it either way, and tells
         // it which of them happened.
         self.session = self.session.filter(|_| !is_under_way);

@@ -3,13 +3,13 @@
 //! An update that has missed a lock is refused all the same if its condition is false in a state that a read could be given.
 
 use super::holds::{Hold, HoldIndex, Holds, Sighting};
-use super::pending::Pending;
 use super::waves::Floors;
 use crate::model::bounded::Guard;
-use crate::model::ids::{BatchNumber, CutNumber};
+use crate::model::form::Filled;
+use crate::model::ids::{BatchNumber, CutNumber, WaveNumber};
 use crate::model::slot::Words;
 use crate::model::update::{Action, first_failed};
-use crate::wire::inbox::Changes;
+use crate::wire::inbox::Updates;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Verdict {
@@ -21,96 +21,89 @@ pub enum Verdict {
     Missed { lacks_assurance: bool },
 }
 
-/// Its buffers are kept from one update to the next.
+/// An update whose holds have all been answered.
+#[derive(Clone, Copy)]
+pub struct Answered<'a> {
+    pub update: Filled<'a>,
+    /// One for each record that its form locks.
+    pub holds: &'a [HoldIndex],
+    /// The wave of its first try, and the batch that is being formed.
+    pub wave: WaveNumber,
+    pub batch: BatchNumber,
+}
+
+/// What a commit hands to the batch's changes. The buffers are kept from one update to the next.
 #[derive(Debug, Default)]
-pub struct Decider {
-    /// For each locked record of the update in hand, its hold.
-    holds: Vec<HoldIndex>,
-    /// What its batch is to have of it.
+pub struct Results {
     operands: Vec<u64>,
     words: Vec<Words>,
 }
 
-impl Decider {
-    /// All its holds must have been answered.
+impl Answered<'_> {
     #[inline]
-    pub fn decide(
-        &mut self,
-        pending: &Pending,
-        holds: &Holds,
-        floors: &Floors,
-        batch: BatchNumber,
-    ) -> Verdict {
-        let update = pending.filled();
-        self.holds.resize(self.holds.len().max(update.places.len()), HoldIndex(0));
-        for (locked, &index) in update.form.locked().iter().zip(&pending.holds) {
-            self.holds[locked.record as usize] = index;
-        }
+    pub fn decide(self, holds: &Holds, floors: &Floors) -> Verdict {
+        let (batch, own) = (self.batch, self.holds.iter().map(|&index| &holds[index]));
+        let has_all = own.clone().all(|hold| hold.is_held_for(batch));
         // One false condition on one committed version is reason enough. But without the lock that is a read, which must have begun after the
         // hand-over. It may lack the update of a holder that stopped long ago (R13), and a replica that lags is not believed (D4).
-        let is_believed = |hold: &Hold, is_credulous: bool| {
-            let is_current =
-                || hold.sighting == Sighting::Assured && hold.applied >= floors.since(pending.wave);
-            let is_seen = hold.wave >= pending.wave && hold.sighting != Sighting::Useless;
-            hold.is_held_for(batch) || (is_seen && (is_credulous || is_current()))
-        };
-        let failed = |is_credulous: bool| {
-            first_failed(update.form.tests().iter().map(|&number| {
-                let step = update.step(number as usize);
-                if !step.needs_lock() {
-                    return (step, None);
-                }
-                let hold = &holds[self.holds[update.form.steps()[number as usize].record as usize]];
-                (step, is_believed(hold, is_credulous).then(|| hold.copy.get(step.span)))
-            }))
-        };
-        let mut own = pending.holds.iter().map(|&index| &holds[index]);
-        if let Some(condition) = failed(false) {
+        let is_seen = |hold: &Hold| hold.wave >= self.wave && hold.sighting != Sighting::Useless;
+        let is_current =
+            |hold: &Hold| hold.sighting == Sighting::Assured && hold.applied >= floors.since(self.wave);
+        let is_believed = |hold: &Hold| hold.is_held_for(batch) || (is_seen(hold) && is_current(hold));
+        if let Some(condition) = self.first_failed(holds, |hold| has_all || is_believed(hold)) {
             let ground =
-                |hold: &Hold| if hold.spent_by == batch { CutNumber::END } else { hold.copy.stamps.newest };
-            let ground = own.filter(|hold| is_believed(hold, false)).map(ground).max();
+                |it: &Hold| if it.spent_by == batch { CutNumber::END } else { it.copy.stamps.newest };
+            let ground = own.filter(|hold| is_believed(hold)).map(ground).max();
             Verdict::Refused { condition, ground: ground.unwrap_or(CutNumber::END) }
-        } else if own.all(|hold| hold.is_held_for(batch)) {
+        } else if has_all {
             Verdict::Commits
         } else {
-            let is_unassured = |&index: &HoldIndex| holds[index].sighting == Sighting::Unassured;
-            Verdict::Missed {
-                lacks_assurance: pending.holds.iter().any(is_unassured) && failed(true).is_some(),
-            }
+            let lacks_assurance = own.clone().any(|hold| hold.sighting == Sighting::Unassured)
+                && self.first_failed(holds, |hold| hold.is_held_for(batch) || is_seen(hold)).is_some();
+            Verdict::Missed { lacks_assurance }
         }
     }
 
-    /// Takes the changes of the update that has just been found to commit.
+    /// The first condition that is false on a copy which is believed.
     #[inline]
-    pub fn commit(
-        &mut self,
-        pending: &Pending,
-        holds: &mut Holds,
-        batch: BatchNumber,
-        guard: Guard,
-        changes: &mut Changes,
-    ) {
-        self.words.clear();
-        // Such a lock must last until the changes are in, so it is the applier that frees it.
-        for &index in &pending.holds {
+    fn first_failed(self, holds: &Holds, is_believed: impl Fn(&Hold) -> bool) -> Option<usize> {
+        let form = self.update.form;
+        first_failed(form.tests().iter().map(|&number| {
+            let step = self.update.step(number as usize);
+            let hold = step.needs_lock().then(|| &holds[self.holds[form.lock_of(number)]]);
+            (step, hold.filter(|hold| is_believed(hold)).map(|hold| hold.copy.get(step.span)))
+        }))
+    }
+
+    /// Takes the changes of an update that has just been found to commit.
+    #[inline]
+    pub fn commit(self, holds: &mut Holds, guard: Guard, results: &mut Results, changes: &mut Updates) {
+        let Filled { form, places, mut operands, .. } = self.update;
+        results.words.clear();
+        // Such a lock must last until the changes are in, so it is the applier that frees it (E12).
+        for &index in self.holds {
+            let hold = &mut holds[index];
             assert!(
-                holds[index].is_held_for(batch),
+                hold.is_held_for(self.batch),
                 "an update committed under a lock that its writer does not hold"
             );
-            let is_named = std::mem::replace(&mut holds[index].spent_by, batch) == batch;
-            self.words.push(if is_named { Words::NONE } else { holds[index].tally.won });
+            let is_named = std::mem::replace(&mut hold.spent_by, self.batch) == self.batch;
+            results.words.push(if is_named { Words::NONE } else { hold.tally.won });
         }
-        self.operands.clear();
-        self.operands.extend_from_slice(&pending.operands);
-        for (step, operand) in pending.form.steps().iter().zip(&mut self.operands) {
-            if let Action::Plain(change) = step.action {
-                let hold = &mut holds[self.holds[step.record as usize]];
+        if !form.plain_edits().is_empty() {
+            results.operands.clear();
+            results.operands.extend_from_slice(operands);
+            for &number in form.plain_edits() {
+                let (step, operand) = (form.steps()[number as usize], &mut results.operands[number as usize]);
+                let Action::Plain(change) = step.action else { unreachable!("it edits a plain field") };
+                let hold = &mut holds[self.holds[form.lock_of(number)]];
                 *operand = hold.copy.change(step.span, change, *operand);
                 if guard != Guard::NONE {
                     hold.cast_in_doubt();
                 }
             }
+            operands = &results.operands;
         }
-        changes.column(&pending.form).push(&pending.places, &self.operands, &self.words, guard);
+        changes.push(places, operands, &results.words, guard);
     }
 }

@@ -5,7 +5,7 @@
 
 use super::Writer;
 use super::batch::Batch;
-use super::pending;
+use super::column::{self, Column};
 use super::policy::{
     GATHERING_MIN, GATHERINGS_PER_COMMIT, RESERVED_FOR_COMMITS, RESERVED_FOR_MAX, RESERVED_FOR_MIN,
     SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX, WAITING_PER_LOCKING_MAX,
@@ -71,7 +71,7 @@ impl Writer {
     pub(super) fn is_batch_due(&self, shared: &mut Shared) -> bool {
         let may_forward =
             !self.queues.overflow.is_empty() && self.queues.may_forward() && self.is_window_open();
-        let updates = self.locking.news + if may_forward { self.queues.overflow.len() } else { 0 };
+        let updates = self.locking.news + if may_forward { self.queues.overflow.updates() } else { 0 };
         updates > 0
             && self.has_place_for_a_batch()
             && shared
@@ -84,7 +84,7 @@ impl Writer {
             && self.may_take_locks()
             && self.have_gathered(
                 shared,
-                self.queues.waiting.len(),
+                self.queues.waiting.updates(),
                 self.last_admitted,
                 WAITING_PER_LOCKING_MAX,
             )
@@ -121,26 +121,29 @@ impl Writer {
         // A large cluster sets its slow members aside, and its combiner has too many machines to call to be a short cut.
         let all_are_hot = !sender.view.is_large
             && (queues.hot.are_all(now, updates) || queues.is_late_backlog(now, writers));
-        self.locking.holds.prepare_for(queues.waiting.len());
-        let mut portion = Portion::of(&self.window);
-        while let Some(pending) = queues.waiting.pop_front_if(|next| portion.take(&next.form)) {
-            pending::prefetch(queues.waiting.get(2 * PREFETCH_AHEAD));
-            self.locking
-                .holds
-                .prefetch_for(queues.waiting.get(PREFETCH_AHEAD).and_then(|it| it.locked().next()));
-            let is_small = pending.operands.len() <= SMALL_BATCH_MAX;
-            let is_for_combiner = if pending.errand != Errand::Update {
-                true
-            } else if (all_are_hot && is_small) || pending.is_too_slow_for_locks {
-                !pending.form.locked().is_empty()
-            } else {
-                !pending.form.is_a_race() && pending.locked().any(|place| queues.hot.has(place))
-            };
-            if is_for_combiner {
-                queues.overflow.push_back(pending)
-            } else {
-                self.locking.admit(now, pending)
+        self.locking.holds.prepare_for(queues.waiting.updates());
+        let (mut portion, mut hot_rows) = (Portion::of(&self.window), Vec::new());
+        while let Some(column) = queues.waiting.pop_within(&mut queues.boxes, &mut portion) {
+            column::prefetch(queues.waiting.columns().get(2 * PREFETCH_AHEAD));
+            let later = queues.waiting.columns().get(PREFETCH_AHEAD);
+            self.locking.holds.prefetch_for(later.and_then(|it| it.filled(0).locked().next()));
+            let Column { terms, form, .. } = &*column;
+            let is_small = form.steps().len() <= SMALL_BATCH_MAX;
+            let skips_locks = (all_are_hot && is_small) || terms.are_too_slow_for_locks;
+            if terms.errand != Errand::Update || (skips_locks && !form.locked().is_empty()) {
+                queues.set_aside(column);
+                continue;
             }
+            hot_rows.clear();
+            if !form.is_a_race() && !queues.hot.is_empty() {
+                let is_hot = |&row: &usize| column.filled(row).locked().any(|place| queues.hot.has(place));
+                hot_rows.extend((0..column.updates()).filter(is_hot));
+            }
+            let mut cold = Some(column);
+            for &row in &hot_rows {
+                queues.boxes.part(&mut cold, &[row]).into_iter().for_each(|it| queues.overflow.push_back(it));
+            }
+            cold.into_iter().for_each(|cold| self.locking.admit(now, queues.boxes.close_gaps(cold)));
         }
     }
 }

@@ -200,16 +200,19 @@ impl Holds {
             .map(|it| (it.place, it.wave))
     }
 
-    /// Adds a user to the hold of a record, or to a new one if that does not serve.
+    /// Notes that updates read these words of a table.
     #[inline]
-    pub fn join(&mut self, place: Place, need @ Need { read_words, .. }: Need) -> HoldIndex {
-        match self.read_lately.iter().position(|it| it.0 == place.table) {
+    pub fn note_need(&mut self, table: TableId, read_words: u64) {
+        match self.read_lately.iter().position(|it| it.0 == table) {
             Some(position) => self.read_lately[position].1 |= read_words,
-            None if self.read_lately.len() < TABLES_KNOWN_MAX => {
-                self.read_lately.push((place.table, read_words))
-            }
+            None if self.read_lately.len() < TABLES_KNOWN_MAX => self.read_lately.push((table, read_words)),
             None => {}
         }
+    }
+
+    /// Adds a user to the hold of a record, or to a new one if that does not serve.
+    #[inline]
+    pub fn join(&mut self, place: Place, need: Need) -> HoldIndex {
         let index = self.find_or_make(place, need);
         let hold = &mut self[index];
         (hold.users, hold.is_reserved) = (hold.users + 1, false);
@@ -330,7 +333,7 @@ impl Holds {
 
     /// Takes a user away.
     #[inline]
-    pub fn leave(&mut self, index: HoldIndex) {
+    fn leave(&mut self, index: HoldIndex) {
         let users = &mut self[index].users;
         *users = users.checked_sub(1).expect("only an update that uses a hold leaves it");
         self.end_if_unused(index);

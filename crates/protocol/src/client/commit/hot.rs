@@ -36,6 +36,10 @@ impl HotRecords {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
     #[inline]
     pub fn has(&self, place: Place) -> bool {
         !self.places.is_empty() && self.places.contains_key(&place)

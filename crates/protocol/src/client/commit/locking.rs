@@ -1,9 +1,10 @@
 //! The updates that wait for their locks, and all that the writer has under way for them.
 
+use super::column::{Boxed, Column};
 use super::copies::Need;
 use super::holds::{Chore, Holds, State};
 use super::hot::HotRecords;
-use super::pending::Boxed;
+use super::queue::Queue;
 use super::releases::Releases;
 use super::request::Sender;
 use super::stale::Stale;
@@ -12,11 +13,12 @@ use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::slot::Lock;
+use crate::model::table::Place;
 
 #[derive(Debug, Default)]
 pub struct Locking {
     /// In the order in which they were admitted.
-    pub updates: Vec<Boxed>,
+    pub updates: Queue,
     pub load_bytes: usize,
     /// About how many of them have come to have all their answers since they were last looked at. It is zero only if none has.
     pub news: usize,
@@ -25,6 +27,8 @@ pub struct Locking {
     pub releases: Releases,
     /// Whether the next wave is for some update that has missed a lock.
     has_losers: bool,
+    /// The records that the column in hand locks. It is kept for its capacity.
+    wanted: Vec<Place>,
 }
 
 impl Locking {
@@ -41,26 +45,30 @@ impl Locking {
         self.waves.oldest_sent().into_iter().chain(self.releases.oldest_sent()).min()
     }
 
-    /// Gives the update a hold for each lock that it needs. [`send_wave`](Self::send_wave) must follow in the same turn.
+    /// Gives each update a hold for each lock that it needs. [`send_wave`](Self::send_wave) must follow in the same turn.
     #[inline]
-    pub fn admit(&mut self, now: Time, mut boxed: Boxed) {
-        let (pending, mut is_answered) = (&mut *boxed, true);
-        pending.holds.clear();
-        let place = |at: usize| pending.form.locked().get(at).map(|it| pending.places[it.record as usize]);
-        for (at, locked) in pending.form.locked().iter().enumerate() {
-            self.holds.prefetch_bucket(place(at + 2 * PREFETCH_AHEAD));
-            self.holds.prefetch_for(place(at + PREFETCH_AHEAD));
-            let need = Need { lines: locked.lines, read_words: locked.read_words };
-            let index = self.holds.join(pending.places[locked.record as usize], need);
-            is_answered &= self.holds[index].state == State::Won;
-            pending.holds.push(index);
+    pub fn admit(&mut self, now: Time, mut column: Boxed) {
+        let Column { terms, form, places, holds: indexes, .. } = &mut *column;
+        let (locked, holds) = (form.locked(), &mut self.holds);
+        locked.iter().for_each(|it| holds.note_need(form.table(it.record as usize), it.read_words));
+        self.wanted.clear();
+        for row in places.chunks_exact(form.records().max(1)).filter(|_| !locked.is_empty()) {
+            self.wanted.extend(locked.iter().map(|it| row[it.record as usize]));
         }
-        pending.tried = now;
-        pending.wave = if pending.losses == 0 { self.waves.next_number() } else { pending.wave };
-        self.has_losers |= pending.losses > 0;
-        self.news += usize::from(is_answered);
-        self.load_bytes += pending.form.load_bytes();
-        self.updates.push(boxed);
+        indexes.clear();
+        indexes.reserve(self.wanted.len());
+        for (at, (&place, locked)) in self.wanted.iter().zip(locked.iter().cycle()).enumerate() {
+            holds.prefetch_bucket(self.wanted.get(at + 4 * PREFETCH_AHEAD).copied());
+            holds.prefetch_for(self.wanted.get(at + 2 * PREFETCH_AHEAD).copied());
+            indexes.push(holds.join(place, Need { lines: locked.lines, read_words: locked.read_words }));
+        }
+        terms.tried = now;
+        terms.wave = if terms.losses == 0 { self.waves.next_number() } else { terms.wave };
+        self.has_losers |= terms.losses > 0;
+        let has_all = |&row: &usize| column.holds_of(row).iter().all(|&it| holds[it].state == State::Won);
+        self.news += (0..column.updates()).filter(has_all).count();
+        self.load_bytes += column.updates() * column.form.load_bytes();
+        self.updates.push_back(column);
     }
 
     pub fn send_wave(&mut self, shared: &mut Shared, sender: &mut Sender, assured_until: Time) {
@@ -68,11 +76,14 @@ impl Locking {
     }
 
     /// Drops the updates that are not to be kept. They have sent nothing but CASes.
-    pub fn retain(&mut self, mut keep: impl FnMut(&Boxed) -> bool) {
-        for pending in self.updates.extract_if(.., |pending| !keep(pending)) {
-            self.load_bytes -= pending.form.load_bytes();
-            pending.holds.iter().for_each(|&index| self.holds.leave(index));
-        }
+    pub fn retain(&mut self, mut keep: impl FnMut(&mut Column) -> bool) {
+        self.updates.retain(|column| {
+            keep(column) || {
+                self.load_bytes -= column.updates() * column.form.load_bytes();
+                self.holds.leave_all(&column.holds);
+                false
+            }
+        });
     }
 
     /// Frees the words that are needless or stale, and notes which records the combiner has.
@@ -93,7 +104,7 @@ impl Locking {
     }
 
     /// L3: no hold outlives its session. Returns the updates.
-    pub fn abandon(&mut self) -> Vec<Boxed> {
+    pub fn abandon(&mut self) -> Queue {
         self.waves.abandon();
         let waves = std::mem::take(&mut self.waves);
         std::mem::replace(self, Locking { waves, ..Locking::default() }).updates

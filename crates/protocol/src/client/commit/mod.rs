@@ -1,9 +1,10 @@
 //! A writer: it locks, posts, says that it is ready, and waits for its cut to close.
 //!
-//! A `pending` update waits in the `queues` until `flow` admits it to `locking`, where it has `holds`, which `waves` ask for
-//! and `releases` give back. Each has a `tally` of its words, and one of the `copies`. `reservations` makes some ahead.
-//! Once those are answered, `forming` puts it in a `batch` by its `decision`. `closing` ends that,
-//! through the `acknowledgement`, which is the exchange with the sequencer and has the `pulse` in it. `petitioning` is a batch's part in bounded counters.
+//! Updates go as a `column`, which `dividing` parts where its rows fare differently. It waits in a `queue` of the `queues`, until
+//! `flow` admits it to `locking`. There it has `holds`, each with a `tally` of lock words and one of the `copies`. `waves` ask for
+//! those, `reservations` make some ahead, and `releases` give them back. Once they are answered, `forming` puts each update in
+//! a `batch` by its `decision`, or among the `losers`. `closing` ends a batch, through the `acknowledgement`, which is the exchange
+//! with the sequencer and has the `pulse` in it. `petitioning` is a batch's part in bounded counters.
 //!
 //! `hot` says which locks are not worth trying, `stale` which may be freed, and `window` how much may be under way. `session` outlives evictions,
 //! `scope` keeps it from drops, `deadlines` ends what is overdue, and `hidden` finds the pauses that only the nodes' clocks show.
@@ -11,19 +12,22 @@
 mod acknowledgement;
 mod batch;
 mod closing;
+mod column;
 mod copies;
 mod deadlines;
 mod decision;
+mod dividing;
 mod flow;
 mod forming;
 mod hidden;
 mod holds;
 mod hot;
 mod locking;
-mod pending;
+mod losers;
 mod petitioning;
 mod policy;
 mod pulse;
+mod queue;
 mod queues;
 mod releases;
 mod request;
@@ -45,7 +49,7 @@ use crate::client::context::{Shared, View, purpose};
 use crate::client::lateness::Lateness;
 use crate::client::operation::Token;
 use crate::client::pauses::Pauses;
-use crate::model::form::Filled;
+use crate::model::form::Rows;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation};
 use crate::model::stages::{Census, Stage};
 use crate::model::table::Place;
@@ -57,11 +61,11 @@ use crate::wire::message::{ClientMetadata, SHARDS_ARE_CLOSED, why_no_updates};
 use crate::wire::tags::Label;
 use acknowledgement::Acknowledgements;
 use batch::Batch;
-use decision::Decider;
+use column::Terms;
 use farline_verbs::{Fault, Outbox};
+use forming::Findings;
 use hidden::HiddenPauses;
 use locking::Locking;
-use pending::Boxed;
 use queues::Queues;
 use request::{Kind, Repeats, Sender};
 use reservations::Reservations;
@@ -101,11 +105,9 @@ pub struct Writer {
     table_changes: u64,
     /// Whether some update waits for a session with another scope.
     has_outgrown_scope: bool,
-    decider: Decider,
+    findings: Findings,
     /// Those of the batch that is being formed.
     changes: Changes,
-    /// Empty, and kept for its capacity.
-    spare_list: Vec<Boxed>,
     /// Oldest first. With no session, these wait to learn what became of them.
     batches: VecDeque<Batch>,
     /// The loads of the batches that have closed, and that it does not know to have settled. They still take memory on nodes.
@@ -132,15 +134,14 @@ impl Writer {
     pub fn submit(
         &mut self,
         errand: Errand,
-        token: Token,
+        tokens: &[Token],
         time: Range<Time>,
-        update: Filled,
+        rows: Rows,
         guard: Option<Place>,
     ) {
         self.next_look = self.next_look.min(time.end);
         self.busy_since = self.busy_since.min(time.start);
-        let pending = self.queues.spare.fill(errand, token, time, update, guard);
-        self.enqueue(pending);
+        self.enqueue(Terms::new(errand, time, guard), tokens, rows);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -161,7 +162,7 @@ impl Writer {
     /// How many updates have been submitted and not reported.
     pub fn updates(&self) -> usize {
         self.queues.updates()
-            + self.locking.updates.len()
+            + self.locking.updates.updates()
             + self.batches.iter().map(Batch::updates).sum::<usize>()
     }
 
@@ -169,7 +170,7 @@ impl Writer {
         let forwarded = self.queues.forwarded.len();
         census[Stage::UpdateQueue as usize] = self.queues.updates() - forwarded;
         census[Stage::Combiner as usize] = forwarded;
-        census[Stage::Lock as usize] = self.locking.updates.len();
+        census[Stage::Lock as usize] = self.locking.updates.updates();
         for batch in &self.batches {
             let stage = if batch.is_ready { Stage::Commit } else { Stage::Post };
             census[stage as usize] += batch.updates();
@@ -182,7 +183,7 @@ impl Writer {
     }
 
     pub fn parked_updates(&self) -> usize {
-        self.queues.parked.len()
+        self.queues.parked.updates()
     }
 
     pub fn steps_begun(&mut self) -> impl Iterator<Item = CommitStep> {

@@ -1,10 +1,9 @@
 //! A batch's part in bounded counters: it draws up the petition, fetches the ruling, and reads each update's outcome from that.
 
-use super::pending::Pending;
 use super::request::{Kind, Sender};
 use crate::index::Index;
 use crate::model::bounded::{self, Counter, Guard, RULING_BYTES_MAX, Ruling, Term, guard_bits, ruling_bytes};
-use crate::model::form::Form;
+use crate::model::form::{Filled, Form};
 use crate::model::ids::{BatchNumber, MemberIndex};
 use crate::model::update::{Action, Outcome, Step};
 use crate::wire::inbox::Posted;
@@ -47,15 +46,14 @@ impl Petitioning {
 
     /// Takes an update whose conditions on plain fields hold.
     #[inline]
-    pub fn add(&mut self, pending: &Pending) -> Guard {
-        let (update, part) = (pending.filled(), pending.form.bounded());
+    pub fn add(&mut self, update: Filled) -> Guard {
+        let part = update.form.bounded();
         if part.steps.is_empty() {
             return Guard::NONE;
         }
         let Petition { runs, asked, .. } = &mut self.petition;
         self.open_runs.add(runs, update);
-        for step in
-            steps_of(pending).filter(|step| matches!(step.action, Action::Fetch(_))).take(part.fetches)
+        for step in steps_of(update).filter(|step| matches!(step.action, Action::Fetch(_))).take(part.fetches)
         {
             let counter = Counter::at(step.place, step.span);
             if self.asked_index.find_or_note(asked, |&it| it, counter).is_none() {
@@ -109,19 +107,19 @@ impl Petitioning {
 
     /// How an update has ended that was [added](Self::add). They must come in the same order.
     #[inline]
-    pub fn outcome(&mut self, pending: &Pending, guard: Guard) -> Outcome {
+    pub fn outcome(&mut self, update: Filled, guard: Guard) -> Outcome {
         let Some(Ruling { refusals, values, .. }) = &mut self.ruling else { return Outcome::Committed };
-        let (bounds, asked) = (&pending.form.bounded().bounds, &self.petition.asked);
+        let (bounds, asked) = (&update.form.bounded().bounds, &self.petition.asked);
         if let Some(bound) = refusals.false_bound(guard, bounds.len()) {
             return Outcome::Refused { condition: bounds[bound] };
         }
         if !asked.is_empty() {
             values.resize(asked.len(), 0);
-            let terms = steps_of(pending).filter_map(|Step { place, span, action, operand }| {
+            let terms = steps_of(update).filter_map(|Step { place, span, action, operand }| {
                 let cell = self.asked_index.find(asked, |&it| it, Counter::at(place, span)).ok()? as usize;
                 Some(Term { cell, span, action, operand })
             });
-            let mut receipts = pending.receipts.iter();
+            let mut receipts = update.receipts.iter();
             bounded::carry_out(terms, values, |value| {
                 receipts.next().into_iter().for_each(|it| it.set(Some(value)))
             });
@@ -132,6 +130,6 @@ impl Petitioning {
 
 /// Those on bounded counters.
 #[inline]
-fn steps_of(pending: &Pending) -> impl Iterator<Item = Step> {
-    pending.form.bounded().steps.iter().map(|&(number, _)| pending.filled().step(number as usize))
+fn steps_of(update: Filled) -> impl Iterator<Item = Step> {
+    update.form.bounded().steps.iter().map(move |&(number, _)| update.step(number as usize))
 }

@@ -1,19 +1,19 @@
 //! Where updates wait while they have no hold and are in no batch.
 
+use super::column::{Boxed, Column, Fate};
+use super::dividing::Boxes;
 use super::hot::HotRecords;
-use super::pending::{Boxed, Pending, SpareBoxes};
 use super::policy::{LATE_AFTER, LATE_STEPS_MAX, LATE_UPDATES_MAX};
+use super::queue::Queue;
 use crate::client::context::{Shared, purpose};
-use crate::client::operation::{Done, Failure};
+use crate::client::operation::Failure;
 use crate::map::Map;
 use crate::model::bounded::FETCHES_MAX;
 use crate::model::ids::RequestId;
 use crate::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX};
 use crate::model::session_outcome::{Answer, PIECES, RequestOutcome};
-use crate::model::update::Outcome;
 use crate::wire::forwarding;
 use crate::{HashMap, Time};
-use std::collections::VecDeque;
 
 /// With the combiner, a fetch counts for so many updates, since each piece of its value takes as much of a session outcome as six.
 const FETCH_WEIGHT: usize = 6 * PIECES;
@@ -21,16 +21,17 @@ const _: () = assert!(FETCHES_MAX * FETCH_WEIGHT < FORWARDED_MAX);
 
 #[derive(Debug, Default)]
 pub struct Queues {
-    pub waiting: VecDeque<Boxed>,
+    pub waiting: Queue,
     /// They have missed a lock, and wait again from these moments on.
     resting: Vec<(Time, Boxed)>,
+    resting_updates: usize,
     /// None of those moments is before this.
     rests_until: Time,
-    /// Bound for the combiner, in order, once this writer has fewer updates with it.
-    pub overflow: VecDeque<Boxed>,
+    /// Bound for the combiner, in order, once this writer has fewer updates with it. Each has a column to itself.
+    pub overflow: Queue,
     /// Of a shard that is closed. They wait for another map, and hold no other update up.
-    pub parked: VecDeque<Boxed>,
-    /// With the combiner.
+    pub parked: Queue,
+    /// With the combiner, which answers each by itself. So each has a column to itself.
     pub forwarded: HashMap<RequestId, Boxed>,
     forwarded_steps: usize,
     forwarded_fetches: usize,
@@ -39,55 +40,57 @@ pub struct Queues {
     /// What has come of the values that those have fetched.
     pieces: HashMap<RequestId, Vec<Answer>>,
     pub hot: HotRecords,
-    pub spare: SpareBoxes,
+    pub boxes: Boxes,
 }
 
 impl Queues {
     pub fn updates(&self) -> usize {
-        self.waiting.len()
-            + self.resting.len()
-            + self.overflow.len()
-            + self.parked.len()
+        self.waiting.updates()
+            + self.resting_updates
+            + self.overflow.updates()
+            + self.parked.updates()
             + self.forwarded.len()
     }
 
     /// Whether the waiting updates have no time left for contesting locks with the backlogs of the other `writers`.
     /// The combiner takes them in one go, if they are few enough that those of all the writers do not flood it.
     pub fn is_late_backlog(&self, now: Time, writers: usize) -> bool {
-        self.waiting.front().is_some_and(|oldest| now > oldest.handed_over + LATE_AFTER)
+        self.waiting.front().is_some_and(|oldest| now > oldest.terms.handed_over + LATE_AFTER)
             && self.updates() * writers <= LATE_UPDATES_MAX
     }
 
     /// The same for one that has missed a lock. Where trips are long, its further tries would take seconds.
-    pub fn is_late_loser(&self, now: Time, loser: &Pending, writers: usize) -> bool {
-        now > loser.handed_over + LATE_AFTER
-            && (self.forwarded.len() + self.overflow.len()) * writers < LATE_UPDATES_MAX
-            && loser.operands.len() * writers <= LATE_STEPS_MAX
+    pub fn is_late_loser(&self, now: Time, losers: &Column, writers: usize) -> bool {
+        now > losers.terms.handed_over + LATE_AFTER
+            && (self.forwarded.len() + self.overflow.updates()) * writers < LATE_UPDATES_MAX
+            && losers.form.steps().len() * writers <= LATE_STEPS_MAX
     }
 
-    /// For an update that is known not to have happened.
-    pub fn try_again(&mut self, shared: &mut Shared, pending: Boxed) {
-        if pending.overdue {
-            pending.report_late(shared, None)
-        } else if pending.lapsed {
-            shared.done.push_back(Done::Update(pending.token, Err(Failure::Paused)))
+    /// For updates that are known not to have happened.
+    pub fn try_again(&mut self, shared: &mut Shared, column: Boxed) {
+        if column.terms.overdue {
+            column.report_undone(shared)
+        } else if column.terms.lapsed {
+            column.fail(shared, |_| Failure::Paused)
         } else {
-            self.waiting.push_front(pending)
+            let mut column = self.boxes.close_gaps(column);
+            column.rows.iter_mut().for_each(|row| row.fate = Fate::Open);
+            self.waiting.push_front(column)
         }
     }
 
-    pub fn rest(&mut self, pending: Boxed, until: Time) {
+    pub fn rest(&mut self, losers: Boxed, until: Time) {
         self.rests_until = if self.resting.is_empty() { until } else { self.rests_until.min(until) };
-        self.resting.push((until, pending));
+        self.resting_updates += losers.updates();
+        self.resting.push((until, self.boxes.close_gaps(losers)));
     }
 
     /// Puts those whose rest is over before the other waiting updates.
     pub fn end_rests(&mut self, shared: &Shared) {
         if !self.resting.is_empty() && shared.now >= self.rests_until {
-            let before = self.waiting.len();
-            self.waiting
-                .extend(self.resting.extract_if(.., |(until, _)| *until <= shared.now).map(|(_, it)| it));
-            self.waiting.rotate_left(before);
+            let rested = Vec::from_iter(self.resting.extract_if(.., |(until, _)| *until <= shared.now));
+            self.resting_updates -= rested.iter().map(|(_, column)| column.updates()).sum::<usize>();
+            self.waiting.prepend(rested.into_iter().map(|(_, column)| column));
             self.rests_until = self.resting.iter().map(|(until, _)| *until).min().unwrap_or_default();
         }
     }
@@ -98,36 +101,51 @@ impl Queues {
         }
     }
 
-    pub fn all(&mut self) -> impl Iterator<Item = &mut Boxed> {
-        let unsent = self.waiting.iter_mut().chain(&mut self.overflow).chain(&mut self.parked);
-        unsent.chain(self.resting.iter_mut().map(|(_, pending)| pending)).chain(self.forwarded.values_mut())
+    pub fn all(&self) -> impl Iterator<Item = &Boxed> {
+        let unsent = [&self.waiting, &self.overflow, &self.parked].into_iter().flat_map(Queue::columns);
+        unsent.chain(self.resting.iter().map(|(_, column)| column)).chain(self.forwarded.values())
     }
 
-    #[inline]
-    pub fn report(&mut self, shared: &mut Shared, pending: Boxed, outcome: Outcome) {
-        pending.report(shared, outcome);
-        self.spare.keep(pending);
+    /// `keep` must drop no single rows.
+    pub fn retain_unsent(&mut self, mut keep: impl FnMut(&mut Column) -> bool) {
+        self.waiting.retain(&mut keep);
+        self.resting.retain_mut(|(_, column)| keep(column));
+        self.resting_updates = self.resting.iter().map(|(_, column)| column.updates()).sum();
+        self.overflow.retain(&mut keep);
+        self.parked.retain(&mut keep);
     }
 
-    pub fn retain_unsent(&mut self, mut keep: impl FnMut(&Pending) -> bool) {
-        self.waiting.retain(|pending| keep(pending));
-        self.resting.retain(|(_, pending)| keep(pending));
-        self.overflow.retain(|pending| keep(pending));
-        self.parked.retain(|pending| keep(pending));
+    /// See [`Boxes::divide`].
+    pub fn divide<K: PartialEq>(&mut self, key: impl Fn(&Column, usize) -> K) {
+        self.waiting.divide(&mut self.boxes, &key);
+        self.parked.divide(&mut self.boxes, &key);
+        for (until, column) in std::mem::take(&mut self.resting) {
+            self.resting.extend(self.boxes.divide(column, &key).into_iter().map(|part| (until, part)));
+        }
     }
 
     /// Takes the updates that touch a closed shard out of the way of the others.
     pub fn park(&mut self, map: &Map) {
-        let must_wait = |pending: &Pending| pending.places.iter().any(|place| map.is_closed(place.shard()));
+        let must_wait =
+            |column: &Column, row| column.filled(row).places.iter().any(|place| map.is_closed(place.shard()));
         for queue in [&mut self.overflow, &mut self.waiting] {
-            for pending in std::mem::take(queue) {
-                if must_wait(&pending) { &mut self.parked } else { &mut *queue }.push_back(pending);
+            queue.divide(&mut self.boxes, must_wait);
+            for column in std::mem::take(queue).drain() {
+                if must_wait(&column, 0) { &mut self.parked } else { &mut *queue }.push_back(column);
             }
         }
     }
 
     pub fn unpark(&mut self) {
-        self.parked.drain(..).rev().for_each(|pending| self.waiting.push_front(pending));
+        self.waiting.prepend(self.parked.drain());
+    }
+
+    /// Has these go to the combiner without trying their locks.
+    pub fn set_aside(&mut self, column: Boxed) {
+        let mut rest = Some(column);
+        for row in 0..rest.as_ref().map_or(0, |column| column.updates()) {
+            self.boxes.part(&mut rest, &[row]).into_iter().for_each(|it| self.overflow.push_back(it));
+        }
     }
 
     /// Whether the first of the overflow may go.
@@ -136,8 +154,8 @@ impl Queues {
     }
 
     #[inline]
-    fn has_room_for(&self, pending: &Pending) -> bool {
-        let fetches = self.forwarded_fetches + pending.form.bounded().fetches;
+    fn has_room_for(&self, update: &Column) -> bool {
+        let fetches = self.forwarded_fetches + update.form.bounded().fetches;
         (self.forwarded.len() + fetches * FETCH_WEIGHT < self.forwarded_max || self.forwarded.is_empty())
             && self.forwarded_steps < FORWARDED_STEPS_MAX
     }
@@ -151,26 +169,26 @@ impl Queues {
 
     /// Puts an update in `forwarding`, or else behind those that wait for their turn.
     #[inline]
-    pub fn forward(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Boxed) {
-        if self.overflow.is_empty() && self.has_room_for(&pending) {
-            self.pack(shared, forwarding, pending)
+    pub fn forward(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, update: Boxed) {
+        if self.overflow.is_empty() && self.has_room_for(&update) {
+            self.pack(shared, forwarding, update)
         } else {
-            self.overflow.push_back(pending)
+            self.overflow.push_back(update)
         }
     }
 
     #[inline]
-    pub fn pack(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Boxed) {
+    pub fn pack(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, update: Boxed) {
         assert!(
-            self.has_room_for(&pending),
+            self.has_room_for(&update),
             "more updates are with the combiner than its ring of outcomes holds"
         );
         shared.counters.forwarded += 1;
         let request_id = RequestId(shared.serials.take(purpose::REQUEST_ID));
-        forwarding::push(forwarding, request_id, pending.errand, pending.filled().steps());
-        self.forwarded_steps += pending.operands.len();
-        self.forwarded_fetches += pending.form.bounded().fetches;
-        let earlier = self.forwarded.insert(request_id, pending);
+        forwarding::push(forwarding, request_id, update.terms.errand, update.filled(0).steps());
+        self.forwarded_steps += update.operands.len();
+        self.forwarded_fetches += update.form.bounded().fetches;
+        let earlier = self.forwarded.insert(request_id, update);
         assert!(earlier.is_none(), "request id {request_id} is in use twice");
     }
 
@@ -182,18 +200,19 @@ impl Queues {
         let Some(outcome) = answer.outcome() else {
             return self.pieces.entry(request_id).or_default().push(answer);
         };
-        if let Some(pending) = self.forwarded.remove(&request_id) {
-            self.forwarded_steps -= pending.operands.len();
-            let fetches = pending.form.bounded().fetches;
+        if let Some(update) = self.forwarded.remove(&request_id) {
+            self.forwarded_steps -= update.operands.len();
+            let fetches = update.form.bounded().fetches;
             self.forwarded_fetches -= fetches;
             assert!(self.forwarded_fetches <= self.forwarded_steps, "an update that has ended takes no room");
             if fetches > 0
                 && let Some(pieces) = self.pieces.remove(&request_id)
             {
                 let values = Answer::values_of(&pieces);
-                pending.receipts.iter().zip(values).for_each(|(receipt, value)| receipt.set(Some(value)));
+                update.receipts.iter().zip(values).for_each(|(receipt, value)| receipt.set(Some(value)));
             }
-            self.report(shared, pending, outcome);
+            update.report(shared, update.rows[0].token, outcome);
+            self.boxes.keep(update);
         }
     }
 }

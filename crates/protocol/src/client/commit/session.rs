@@ -2,10 +2,11 @@
 
 use super::Writer;
 use super::batch::Batch;
+use super::column::Column;
 use super::stale::Stale;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
-use crate::client::operation::{Done, Failure};
+use crate::client::operation::Failure;
 use crate::client::rpcs;
 use crate::map::COPIES;
 use crate::model::ids::{BatchNumber, Epoch};
@@ -71,8 +72,8 @@ impl Writer {
             if may_acknowledge || session_outcome.as_ref().is_some_and(|it| self.has_nothing_in(it)) {
                 self.settle(shared, session_outcome);
             }
-            self.queues.retain_unsent(|pending| {
-                pending.fail(shared, |_| Failure::Stopping);
+            self.queues.retain_unsent(|column| {
+                column.fail(shared, |_| Failure::Stopping);
                 false
             });
             return None;
@@ -97,12 +98,12 @@ impl Writer {
             && session_outcome.as_ref().is_some_and(|it| it.last_batch == BatchNumber(0));
         let needs_scope = was_in_vain && have_tables_changed && epoch == self.epoch;
         let left_behind = self.locks_left_behind(session_outcome.as_ref());
-        let unsent = self.queues.waiting.len();
+        let unsent = self.queues.waiting.columns().len();
         self.settle(shared, session_outcome);
         if epoch == self.epoch {
             // Those that were under way have been put before the others.
-            for pending in self.queues.waiting.iter_mut().rev().skip(unsent) {
-                pending.is_too_slow_for_locks |= shared.now >= pending.tried + PATIENCE;
+            for terms in self.queues.waiting.terms_mut().rev().skip(unsent) {
+                terms.are_too_slow_for_locks |= shared.now >= terms.tried + PATIENCE;
             }
         }
         left_behind
@@ -153,7 +154,7 @@ impl Writer {
         }
         self.reservations.forget_sent();
         self.repeats = Default::default();
-        self.locking.abandon().into_iter().rev().for_each(|pending| self.queues.try_again(shared, pending));
+        self.locking.abandon().drain().rev().for_each(|column| self.queues.try_again(shared, column));
         for mut batch in self.batches.drain(..).rev() {
             batch.settle(shared, &mut self.queues, session_outcome.as_ref());
         }
@@ -161,11 +162,11 @@ impl Writer {
             .iter()
             .flat_map(|session_outcome| &session_outcome.outcomes)
             .for_each(|&request_outcome| self.queues.take_outcome(shared, request_outcome));
-        for mut pending in self.queues.take_forwarded() {
+        for mut update in self.queues.take_forwarded() {
             if session_outcome.is_some() {
-                self.queues.try_again(shared, pending)
+                self.queues.try_again(shared, update)
             } else {
-                pending.give_up(shared)
+                update.give_up(shared)
             }
         }
     }
@@ -174,13 +175,13 @@ impl Writer {
         if std::mem::take(&mut self.just_joined) {
             // Dropping a table or losing records evicts every writer, so this is the only moment to look.
             self.locking.releases.retain_unsent(|place| view.unusable(std::iter::once(place)).is_none());
-            self.queues.retain_unsent(|pending| {
-                let guard = pending.guard.filter(|_| farline_verbs::rules::Rule::G2.holds());
-                let failure = view.unusable(guard.into_iter().chain(pending.places.iter().copied()));
-                failure
-                    .map(|failure| shared.done.push_back(Done::Update(pending.token, Err(failure))))
-                    .is_none()
-            });
+            let failure = |column: &Column, row| {
+                let guard = column.terms.guard.filter(|_| farline_verbs::rules::Rule::G2.holds());
+                view.unusable(guard.into_iter().chain(column.filled(row).places.iter().copied()))
+            };
+            self.queues.divide(failure);
+            self.queues
+                .retain_unsent(|column| failure(column, 0).map(|it| column.fail(shared, |_| it)).is_none());
         }
     }
 }

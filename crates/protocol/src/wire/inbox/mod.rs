@@ -32,3 +32,4 @@ pub use entries::{Entry, Group, groups};
 pub use posted::{Posted, Session};
 pub use posts::{Enclosures, Posts};
 pub use recipients::Recipients;
+pub use updates::Updates;
