@@ -37,17 +37,25 @@ impl Serialize for Column {
 }
 
 impl From<SentColumn> for Column {
-    fn from(SentColumn(least, bytes): SentColumn) -> Column {
+    fn from(SentColumn(least, mut bytes): SentColumn) -> Column {
         let Some((&width @ 1.., excesses)) = bytes.split_first() else { return Column(vec![least]) };
-        let number = |excess: &[u8]| excess.iter().rfold(0, |high, &byte| high << 8 | i64::from(byte));
-        Column(excesses.chunks_exact(width.into()).map(|excess| least.wrapping_add(number(excess))).collect())
+        let (width, count) = (usize::from(width).min(8), excesses.len() / usize::from(width));
+        // So each is one load.
+        bytes.extend([0; 8]);
+        let number =
+            |at: usize| bytes[1 + at * width..].first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
+        Column(
+            (0..count)
+                .map(|at| least.wrapping_add((number(at) & u64::MAX >> (64 - 8 * width)) as i64))
+                .collect(),
+        )
     }
 }
 
 impl Column {
     #[inline]
-    pub fn get(&self, update: usize) -> u64 {
-        self.0[update.min(self.0.len() - 1)] as u64
+    pub fn as_slice(&self) -> &[i64] {
+        &self.0
     }
 
     #[inline]
@@ -78,6 +86,13 @@ pub struct RunStep {
     pub counter: u32,
     pub action: Action,
     pub operands: Column,
+}
+
+impl RunStep {
+    #[inline]
+    pub fn is_bound(&self) -> bool {
+        matches!(self.action, Action::Bound(..))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -133,7 +148,7 @@ impl Run {
 
     /// How many bits of the ruling each of its updates has.
     pub fn guard_bits(&self) -> usize {
-        guard_bits(self.steps.iter().filter(|step| matches!(step.action, Action::Bound(..))).count())
+        guard_bits(self.steps.iter().filter(|step| step.is_bound()).count())
     }
 
     fn is_sound(&self) -> bool {

@@ -17,6 +17,11 @@ use crate::{HashMap, Time};
 use farline_verbs::Outbox;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
+use std::time::Duration;
+
+/// In a large cluster, each request puts the next ones off by so long, and values gather meanwhile. The sequencer's machine is short
+/// of packets there.
+const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(125);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Lookup {
@@ -41,6 +46,7 @@ pub struct Lookups {
     /// Those whose requests have failed, and when to send them again.
     failed: Vec<Lookup>,
     next_try: Time,
+    next_round: Time,
     /// By the serials of their requests, and with the moment at which each of those is given up.
     sent: HashMap<u32, (Time, Vec<Lookup>)>,
     fanout: Fanout,
@@ -68,7 +74,7 @@ impl Lookups {
             late.sort_unstable_by_key(|&(serial, _)| serial);
             self.unsent.extend(late.into_iter().flat_map(|(_, (_, lookups))| lookups).map(Lookup::again));
         }
-        if self.unsent.is_empty() {
+        if self.unsent.is_empty() || !shared.is_due(self.next_round) {
             return;
         }
         let patience = 2 * shared.cut_delays.usual(shared.clock.now) + MARGIN;
@@ -98,6 +104,8 @@ impl Lookups {
             self.sent.insert(serial, (late_at, lookups));
         }
         self.unsent.clear();
+        self.next_round =
+            shared.now + INTERVAL_PER_REQUEST * (u32::from(role.is_large) * self.fanout.parts().len() as u32);
     }
 
     /// Those of a request that has ended. If it has failed, they are kept to be sent again.

@@ -3,26 +3,31 @@
 //! B1: it hears each batch's petition as the batch goes in a cut, and so sees every change to them in the order in which
 //! the replicas will apply it. `values` has what that comes to. Each epoch starts with none, and a batch that needs one
 //! waits while `lookups` reads it. A *blind* batch, which neither tests nor fetches, needs none. So a load costs no memory here.
+//!
+//! Nearly all its work is done ahead of the cut, in small steps: a `case` is parsed, and has its values found or read.
 
+mod case;
 mod lookups;
 #[cfg(test)]
 mod tests;
 mod values;
 
+pub use case::{Case, Heard};
+
 use crate::HashMap;
-use crate::model::bounded::{self, Counter, Guard, Ruling, Term};
+use crate::model::bounded::{self, Counter, Term};
 use crate::model::ids::{CutNumber, TableId};
 use crate::model::metadata::Metadata;
 use crate::model::table::Place;
 use crate::model::update::{Outcome, Span, Step, bounds};
 use crate::node::context::{Role, Shared};
-use crate::wire::petition::{Petition, Run, RunCounter};
+use crate::wire::petition::RunCounter;
 use crate::wire::tags::Label;
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Outbox};
 use lookups::{Lookup, Lookups};
 use std::collections::VecDeque;
-use values::{Found, KEY_BITS, Values};
+use values::{CELL_LIFETIME_CUTS, Cell, Found, KEY_BITS, Values};
 
 /// A counter's key has the number of its field above that of its line.
 const LINE_BITS: u32 = 40;
@@ -39,30 +44,6 @@ pub enum Obstacle {
     Malformed,
 }
 
-/// A petition that has yet to be heard.
-#[derive(Debug)]
-pub struct Case {
-    pub petition: Petition,
-    /// Keys whose values it has been found to lack. While one is being read, there is no need to look at the rest.
-    lacking: Vec<u64>,
-}
-
-impl Case {
-    pub fn new(petition: Petition) -> Case {
-        Case { petition, lacking: Vec::new() }
-    }
-}
-
-/// What has come of a petition.
-#[derive(Debug, Default)]
-pub struct Heard {
-    /// But for its writer and batch.
-    pub ruling: Ruling,
-    /// How many of its updates are guarded, and how many of those are refused.
-    pub guarded: u64,
-    pub refused: u64,
-}
-
 #[derive(Debug)]
 pub struct Arbiter {
     values: Values,
@@ -71,8 +52,8 @@ pub struct Arbiter {
     /// The values that have been found lacking, and have no entry yet. Some may come twice.
     wanted: VecDeque<Lookup>,
     is_behind: bool,
-    /// The last cut that was drafted while values were being asked for.
-    last_asked: Option<CutNumber>,
+    /// How often it has forgotten all.
+    generation: u32,
     /// The last cut with a blind batch, which may have changed any value that is not here.
     last_blind: CutNumber,
     /// The fields that have been named, which are numbered from 1.
@@ -80,9 +61,7 @@ pub struct Arbiter {
     field_numbers: HashMap<(TableId, Span), u64>,
     /// Those of the counters in hand.
     keys: Vec<u64>,
-    cells: Vec<usize>,
-    /// The keys among them that have no value.
-    lacking: Vec<u64>,
+    cells: Vec<Cell>,
 }
 
 impl Arbiter {
@@ -93,13 +72,12 @@ impl Arbiter {
             lookups: Lookups::default(),
             wanted: VecDeque::new(),
             is_behind: false,
-            last_asked: None,
+            generation: 0,
             last_blind: CutNumber(0),
             fields: Vec::new(),
             field_numbers: HashMap::default(),
             keys: Vec::new(),
             cells: Vec::new(),
-            lacking: Vec::new(),
         }
     }
 
@@ -111,7 +89,7 @@ impl Arbiter {
     /// It may forget all: the cut that drops a table has every decision so far, and settles before a writer can join.
     pub fn forget_table(&mut self, table: TableId) {
         if self.fields.iter().any(|&(known, _)| known == table) {
-            *self = Arbiter::new(self.values_max);
+            *self = Arbiter { generation: self.generation.wrapping_add(1), ..Arbiter::new(self.values_max) };
         }
     }
 
@@ -138,18 +116,12 @@ impl Arbiter {
         self.is_behind
     }
 
-    /// Whether it has asked for values since the last cut but one, as it may well have to for the next.
-    pub fn is_learning(&self) -> bool {
-        self.last_asked.is_some_and(|cut| cut.next() >= self.values.clock.now)
-    }
-
     fn await_some(&mut self) {
         for index in 0..ENTRIES_PER_STEP {
             self.values.prefetch_if_due(index, self.wanted.iter().map(|it| it.key));
             let Some(lookup) = self.wanted.pop_front() else { break };
-            if matches!(self.values.find(lookup.key), Found::Nothing(_)) {
+            if self.values.find(lookup.key) == Found::Nothing {
                 self.values.await_value(lookup.key);
-                self.last_asked = Some(self.values.clock.now);
                 self.lookups.held.push_back((self.last_blind, lookup));
             }
         }
@@ -164,12 +136,25 @@ impl Arbiter {
         }
     }
 
-    /// Finds the values that a petition needs, and has those read that are lacking.
-    pub fn prepare(
-        &mut self,
-        metadata: &Metadata,
-        Case { petition, lacking }: &mut Case,
-    ) -> Result<(), Obstacle> {
+    /// Whether a case may be heard with the cells that it has. A blind one has none for the values that were not here, and those
+    /// may have been asked for since.
+    pub fn has_found_cells(&self, case: &Case) -> bool {
+        let is_fresh = |cut: CutNumber| self.values.clock.now.0 <= cut.0 + CELL_LIFETIME_CUTS;
+        case.found_at.is_some_and(|(generation, cut)| generation == self.generation && is_fresh(cut))
+            && case.lacking.is_empty()
+            && !case.petition.is_blind()
+    }
+
+    /// Finds the cells that a petition needs, and has those values read that are lacking.
+    pub fn prepare(&mut self, metadata: &Metadata, case: &mut Case) -> Result<(), Obstacle> {
+        if self.still_lacks(case) {
+            return Err(Obstacle::Waits);
+        }
+        if self.has_found_cells(case) {
+            return Ok(());
+        }
+        let Case { petition, cells, lacking, found_at } = case;
+        *found_at = None;
         self.keys.clear();
         for &Counter { table, line, span } in &petition.asked {
             self.add_keys(table, span, [line].into_iter())?;
@@ -177,63 +162,38 @@ impl Arbiter {
         for RunCounter { table, span, lines } in petition.runs.iter().flat_map(|run| &run.counters) {
             self.add_keys(*table, *span, lines.numbers())?;
         }
-        let result = self.find_cells(metadata, petition.is_blind());
-        lacking.clone_from(&self.lacking);
-        result
+        self.find_cells(metadata, petition.is_blind(), cells, lacking)?;
+        *found_at = Some((self.generation, self.values.clock.now));
+        if lacking.is_empty() { Ok(()) } else { Err(Obstacle::Waits) }
     }
 
-    /// Whether a value that it lacked when it was last prepared is still being read.
-    pub fn still_lacks(&mut self, Case { lacking, .. }: &mut Case) -> bool {
-        let is_awaited = |(index, &key): (usize, &u64)| {
-            self.values.prefetch_if_due(index, lacking[index..].iter().copied());
-            self.is_behind || self.values.find(key) == Found::Awaited
-        };
-        let known = lacking.iter().enumerate().position(is_awaited).unwrap_or(lacking.len());
-        lacking.drain(..known);
-        !lacking.is_empty()
+    /// Gives a case the cells of the values that have come since it was prepared, and returns whether one is still being read.
+    /// There is then no need to look at the rest.
+    pub fn still_lacks(&mut self, Case { cells, lacking, found_at, .. }: &mut Case) -> bool {
+        if found_at.is_none_or(|(generation, _)| generation != self.generation) {
+            return false;
+        }
+        for index in 0.. {
+            self.values.prefetch_if_due(index, lacking.iter().rev().map(|it| it.1));
+            let Some(&(position, key)) = lacking.last() else { break };
+            match self.values.find(key) {
+                Found::Cell(cell) => cells[position as usize] = cell,
+                Found::Awaited => return true,
+                // It has yet to be asked for, or else it has come and been forgotten.
+                Found::Nothing => return !self.wanted.is_empty(),
+            }
+            lacking.pop();
+        }
+        false
     }
 
     /// Decides the updates of a batch that goes in this `cut`, or else none of them.
     pub fn hear(&mut self, metadata: &Metadata, case: &mut Case, cut: CutNumber) -> Result<Heard, Obstacle> {
         self.prepare(metadata, case)?;
-        let petition = &case.petition;
-        if petition.is_blind() && Rule::B4.holds() {
+        if case.petition.is_blind() && Rule::B4.holds() {
             self.last_blind = cut;
         }
-        let (asked, mut cells) = self.cells.split_at(petition.asked.len());
-        let (mut heard, mut bits, mut terms) = (Heard::default(), 0, Vec::new());
-        heard.ruling.unreported = petition.unreported;
-        heard.ruling.values.extend(asked.iter().map(|&cell| self.values[cell]));
-        for run @ Run { updates, counters, steps } in &petition.runs {
-            let own_cells =
-                |it: &RunCounter| cells.split_off(..it.lines.numbers().count()).unwrap_or_default();
-            let (cells, guard_bits) = (Vec::from_iter(counters.iter().map(own_cells)), run.guard_bits());
-            terms.clear();
-            terms.extend(steps.iter().map(|step| Term {
-                cell: 0,
-                span: counters[step.counter as usize].span,
-                action: step.action,
-                operand: 0,
-            }));
-            for update in 0..*updates as usize {
-                for (term, step) in terms.iter_mut().zip(steps) {
-                    let cells = cells[step.counter as usize];
-                    (term.cell, term.operand) =
-                        (cells[update.min(cells.len() - 1)], step.operands.get(update));
-                }
-                let false_bound = bounded::false_bound(terms.iter().copied(), &self.values);
-                if let Some(bound) = false_bound {
-                    heard.ruling.refusals.add(Guard(bits as u16 + 1), bound);
-                    heard.refused += 1;
-                }
-                if false_bound.is_none() || !Rule::B1.holds() {
-                    bounded::carry_out(terms.iter().copied(), &mut self.values, |_| {});
-                }
-                bits += guard_bits;
-            }
-            heard.guarded += if guard_bits > 0 { u64::from(*updates) } else { 0 };
-        }
-        Ok(heard)
+        Ok(case.hear(&mut self.values.numbers))
     }
 
     /// Decides an update of the combiner's, whose other conditions hold, and tells what its fetches have found.
@@ -248,18 +208,24 @@ impl Arbiter {
         for Counter { table, line, span } in own.clone().map(|step| Counter::at(step.place, step.span)) {
             self.add_keys(table, span, [line].into_iter())?;
         }
-        self.find_cells(metadata, false)?;
+        let (mut cells, mut lacking) = (std::mem::take(&mut self.cells), Vec::new());
+        let result = self.find_cells(metadata, false, &mut cells, &mut lacking);
+        self.cells = cells;
+        result?;
+        if !lacking.is_empty() {
+            return Err(Obstacle::Waits);
+        }
         let terms = own.zip(&self.cells).map(|(&Step { span, action, operand, .. }, &cell)| Term {
-            cell,
+            cell: cell.index(),
             span,
             action,
             operand,
         });
-        let false_bound = bounded::false_bound(terms.clone(), &self.values);
+        let false_bound = bounded::false_bound(terms.clone(), &self.values.numbers);
         if let Some(condition) = false_bound.and_then(|bound| bounds(steps).nth(bound)) {
             return Ok(Outcome::Refused { condition });
         }
-        bounded::carry_out(terms, &mut self.values, tell);
+        bounded::carry_out(terms, &mut self.values.numbers, tell);
         Ok(Outcome::Committed)
     }
 
@@ -279,26 +245,34 @@ impl Arbiter {
         if fit { Ok(()) } else { Err(Obstacle::Malformed) }
     }
 
-    fn find_cells(&mut self, metadata: &Metadata, is_blind: bool) -> Result<(), Obstacle> {
-        self.cells.clear();
-        self.lacking.clear();
+    /// Finds a cell for each of the keys in hand, or notes that it is `lacking`.
+    fn find_cells(
+        &mut self,
+        metadata: &Metadata,
+        is_blind: bool,
+        cells: &mut Vec<Cell>,
+        lacking: &mut Vec<(u32, u64)>,
+    ) -> Result<(), Obstacle> {
+        cells.clear();
+        cells.resize(self.keys.len(), Cell::default());
+        lacking.clear();
         for (index, &key) in self.keys.iter().enumerate() {
             self.values.prefetch_if_due(index, self.keys[index..].iter().copied());
             match self.values.find(key) {
-                Found::Cell(cell) => self.cells.push(cell),
-                Found::Awaited => self.lacking.push(key),
-                Found::Nothing(cell) if is_blind => self.cells.push(cell),
-                Found::Nothing(_) => {
+                Found::Cell(cell) => cells[index] = cell,
+                Found::Awaited => lacking.push((index as u32, key)),
+                Found::Nothing if is_blind => {}
+                Found::Nothing => {
                     let (table, span) = self.fields[(key >> LINE_BITS) as usize - 1];
                     let place = place_at(metadata, table, key % (1 << LINE_BITS) * LINE_BYTES);
                     let place =
                         place.filter(|it| span.lies_within(it.record_words())).ok_or(Obstacle::Malformed)?;
                     self.wanted.push_back(Lookup { key, place, span, tries: 0 });
-                    self.lacking.push(key);
+                    lacking.push((index as u32, key));
                 }
             }
         }
-        if self.lacking.is_empty() { Ok(()) } else { Err(Obstacle::Waits) }
+        Ok(())
     }
 }
 

@@ -1,12 +1,13 @@
 //! Petitions as writers draw them up, and damaged ones.
 
 use super::*;
+use crate::model::bounded::Guard;
 use crate::model::forms::Forms;
 use crate::model::metadata::Event;
 use crate::model::schema::{Schema, Type};
 use crate::model::table::{Shape, TableEntry, TableSpec};
 use crate::model::update::{Action, Change, Collation, Comparison};
-use crate::wire::petition::OpenRuns;
+use crate::wire::petition::{OpenRuns, Petition};
 use std::sync::Arc;
 use zerocopy::IntoBytes;
 
@@ -138,4 +139,53 @@ fn changes_with_no_bound_keep_their_order_and_their_side_of_each_bound() {
     assert!(!arbiter.still_lacks(&mut case));
     let refusals = arbiter.hear(&metadata, &mut case, CutNumber(1)).unwrap().ruling.refusals;
     assert_eq!([1, 2, 3].map(|guard| refusals.false_bound(Guard(guard), 1)), [Some(0), None, Some(0)]);
+}
+
+#[test]
+#[ignore = "TEMP"]
+fn speed() {
+    for communities in [1_280_000u64, 20_000_000] {
+        let (mut random, metadata, mut arbiter) =
+            (fastrand::Rng::with_seed(2), metadata(), Arbiter::new(24 << 20));
+        let mut draw = || {
+            ((random.f64().powf(1.0 / 0.26) * communities as f64) as u64).wrapping_mul(0x9E3779B1) % RECORDS
+        };
+        let t = std::time::Instant::now();
+        for c in 0..communities / 1000 {
+            let mut case = petition((0..1000).map(|i| {
+                [((c * 1000 + i).wrapping_mul(7919) % communities * 0x9E3779B1 % RECORDS, BELOW, 5)]
+            }));
+            _ = arbiter.prepare(&metadata, &mut case);
+            arbiter.await_some();
+            answer_lookups(&mut arbiter, 900);
+        }
+        println!("learn {:?}", t.elapsed() / communities as u32);
+        for _ in 0..3 {
+            let words = Vec::from_iter((0..3000).map(|_| {
+                petition((0..150).map(|_| {
+                    let (to, from) = (draw(), draw());
+                    [(to, BELOW, 900 + to % 16), (from, ADD, u64::MAX), (to, ADD, 1)]
+                }))
+                .petition
+                .to_words()
+            }));
+            let t0 = std::time::Instant::now();
+            let mut cases = Vec::from_iter(words.iter().map(|w| Case::new(Petition::from_words(w).unwrap())));
+            let t1 = std::time::Instant::now();
+            cases.iter_mut().for_each(|c| arbiter.prepare(&metadata, c).unwrap());
+            let t2 = std::time::Instant::now();
+            let refused: u64 = cases
+                .into_iter()
+                .map(|mut c| arbiter.hear(&metadata, &mut c, CutNumber(1)).unwrap().refused)
+                .sum();
+            let t3 = std::time::Instant::now();
+            let ns = |d: std::time::Duration| d.as_nanos() as f64 / 450_000.0;
+            println!(
+                "{communities}: parse {:.1} prepare {:.1} hear {:.1} refused {refused}",
+                ns(t1 - t0),
+                ns(t2 - t1),
+                ns(t3 - t2)
+            );
+        }
+    }
 }

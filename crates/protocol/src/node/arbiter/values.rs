@@ -1,14 +1,16 @@
 //! The values of the bounded counters that have lately been used, as they are after every decision so far.
 //!
-//! It is a hash table of 16 bytes an entry, whose lookups can be prefetched. Its segments grow and forget one at a time,
-//! since to rebuild 20 million entries at once would hold a cut up for a second.
+//! Each value has a *cell*, which stays where it is. So a petition can have its cells found long before it is heard, and to hear it
+//! takes no search. Cells are given out in order of first use, which keeps most of the busy ones together in the cache.
+//!
+//! A hash table finds the cells, and its lookups can be prefetched. Its segments grow and forget one at a time, since to rebuild
+//! 20 million entries at once would hold a cut up for a second.
 
 use crate::model::ids::CutNumber;
 use farline_verbs::prefetch_all;
 use farline_verbs::rules::Rule;
 use foldhash::quality::FixedState;
 use std::hash::BuildHasher;
-use std::ops::{Index, IndexMut};
 
 /// A key has so many bits, and is not zero.
 pub const KEY_BITS: u32 = 62;
@@ -20,11 +22,26 @@ const SEGMENT_ENTRIES: usize = 1 << 16;
 /// Entries are prefetched in bursts of this many, since only misses in the TLB that are close together overlap.
 const PREFETCH_BURST: usize = 32;
 
+/// B4: a cell that has been found may be used for so many further cuts. No sweep forgets it before the last of those has settled.
+pub const CELL_LIFETIME_CUTS: u64 = 32;
+
+/// Where one value is. What is put in the default one is lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cell(u32);
+
+impl Cell {
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(C, packed(4))]
 struct Entry {
     /// With the flags above it.
     flagged_key: u64,
-    value: u64,
+    cell: Cell,
 }
 
 impl Entry {
@@ -71,12 +88,13 @@ impl Segment {
 
     /// Makes room. From about `most` entries on, that *sweeps* out those which have not been used since the last sweep.
     #[cold]
-    fn rebuild(&mut self, most: usize, clock: Clock) {
+    fn rebuild(&mut self, most: usize, clock: Clock, vacant: &mut Vec<Cell>) {
         let mut kept = std::mem::take(&mut self.entries);
         kept.retain(|entry| entry.key() != 0);
         // B4: a value that is not here is read from a replica, which must have its last change by then.
-        if kept.len() >= most && (self.swept < clock.settled || !Rule::B4.holds()) {
-            kept.retain(|entry| entry.flagged_key & (IS_KNOWN | IS_USED) != IS_KNOWN);
+        if kept.len() >= most && (self.swept.0 + CELL_LIFETIME_CUTS < clock.settled.0 || !Rule::B4.holds()) {
+            let unused = kept.extract_if(.., |entry| entry.flagged_key & (IS_KNOWN | IS_USED) == IS_KNOWN);
+            vacant.extend(unused.map(|entry| entry.cell));
             kept.iter_mut().for_each(|entry| entry.flagged_key &= !IS_USED);
             self.swept = clock.now;
         }
@@ -113,17 +131,18 @@ impl Clock {
 /// What is known of one counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {
-    /// Its value is in this cell, until the next call of [`Values::await_value`].
-    Cell(usize),
+    Cell(Cell),
     Awaited,
-    /// The cell is a vacant one, so what is put there is lost.
-    Nothing(usize),
+    Nothing,
 }
 
 #[derive(Debug)]
 pub struct Values {
     segments: Vec<Segment>,
     most_in_a_segment: usize,
+    /// By cell.
+    pub numbers: Vec<u64>,
+    vacant: Vec<Cell>,
     pub clock: Clock,
 }
 
@@ -136,6 +155,8 @@ impl Values {
         Values {
             segments: (0..count).map(segment).collect(),
             most_in_a_segment: most / count,
+            numbers: vec![0],
+            vacant: Vec::new(),
             clock: Clock::default(),
         }
     }
@@ -162,10 +183,10 @@ impl Values {
         let position = self.segments[index].search(hash, key);
         let entry = &mut self.segments[index].entries[position];
         if entry.flagged_key == 0 {
-            return Found::Nothing(index << 32 | position);
+            return Found::Nothing;
         }
         entry.flagged_key |= IS_USED;
-        if entry.flagged_key & IS_KNOWN == 0 { Found::Awaited } else { Found::Cell(index << 32 | position) }
+        if entry.flagged_key & IS_KNOWN == 0 { Found::Awaited } else { Found::Cell(entry.cell) }
     }
 
     /// Notes that the value is being read, of a counter of which nothing was found.
@@ -175,9 +196,9 @@ impl Values {
         let most = self.most_in_a_segment - self.most_in_a_segment / 8 * index / self.segments.len();
         let segment = &mut self.segments[index];
         if segment.room == 0 {
-            segment.rebuild(most, self.clock);
+            segment.rebuild(most, self.clock, &mut self.vacant);
         }
-        segment.insert(Entry { flagged_key: key, value: 0 });
+        segment.insert(Entry { flagged_key: key, cell: Cell::default() });
     }
 
     /// Takes a value that is awaited.
@@ -186,23 +207,12 @@ impl Values {
         let position = self.segments[index].search(hash(key), key);
         let entry = &mut self.segments[index].entries[position];
         assert_eq!(entry.flagged_key & !IS_USED, key, "a value is read only while it is awaited");
-        *entry = Entry { flagged_key: key | IS_KNOWN | IS_USED, value };
-    }
-}
-
-impl Index<usize> for Values {
-    type Output = u64;
-
-    #[inline]
-    fn index(&self, cell: usize) -> &u64 {
-        &self.segments[cell >> 32].entries[cell as u32 as usize].value
-    }
-}
-
-impl IndexMut<usize> for Values {
-    #[inline]
-    fn index_mut(&mut self, cell: usize) -> &mut u64 {
-        &mut self.segments[cell >> 32].entries[cell as u32 as usize].value
+        let cell = self.vacant.pop().unwrap_or_else(|| {
+            self.numbers.push(0);
+            Cell(u32::try_from(self.numbers.len() - 1).expect("it forgets long before its cells run out"))
+        });
+        self.numbers[cell.index()] = value;
+        *entry = Entry { flagged_key: key | IS_KNOWN | IS_USED, cell };
     }
 }
 
@@ -213,19 +223,22 @@ mod tests {
     #[test]
     fn a_stream_of_new_counters_keeps_the_table_near_its_size_and_spares_the_unsettled_and_the_busy() {
         const MOST: usize = 2 * SEGMENT_ENTRIES;
-        const PER_CUT: u64 = 5000;
+        const PER_CUT: u64 = 1000;
         let mut values = Values::new(MOST);
-        for cut in 4..100 {
+        for cut in 4..500 {
             values.clock.advance(CutNumber(cut), CutNumber(cut - 4));
             for key in (1..=PER_CUT).map(|it| (cut - 4) * PER_CUT + it) {
-                assert!(matches!(values.find(key), Found::Nothing(_)));
+                assert!(matches!(values.find(key), Found::Nothing));
                 values.await_value(key);
                 values.learn(key, !key);
             }
-            for key in [1, cut.saturating_sub(7) * PER_CUT + 1] {
-                assert!(matches!(values.find(key), Found::Cell(cell) if values[cell] == !key));
+            for key in [1, cut.saturating_sub(7 + CELL_LIFETIME_CUTS) * PER_CUT + 1] {
+                assert!(
+                    matches!(values.find(key), Found::Cell(cell) if values.numbers[cell.index()] == !key)
+                );
             }
             assert!(values.segments.iter().map(|it| it.entries.len()).sum::<usize>() < 2 * MOST + MOST / 4);
+            assert!(values.numbers.len() < MOST + MOST / 2);
         }
     }
 }

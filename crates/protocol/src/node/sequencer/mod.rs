@@ -210,12 +210,8 @@ impl Sequencer {
         let writers = (self.sessions.standing(), self.sessions.running());
         self.combiner.decide(shared, role, &self.metadata, &mut self.arbiter);
         self.combiner.drive(shared, role, outbox, writers, |it| self.spreading.closed_cuts_behind(role, it));
-        if self.open.is_some()
-            && self.arbiter.is_learning()
-            && !self.arbiter.is_behind()
-            && self.sessions.look_ahead(&self.metadata, &mut self.arbiter)
-        {
-            shared.wake = shared.now;
+        if self.open.is_some() {
+            self.sessions.look_ahead(shared, &self.metadata, &mut self.arbiter);
         }
         self.arbiter.drive(shared, role, outbox, self.settled);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));

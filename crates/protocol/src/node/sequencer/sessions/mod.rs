@@ -57,8 +57,8 @@ pub struct Sessions {
     last_settled_at: Time,
     /// Whether some member's log is full, so that no further batch is taken.
     is_throttled: bool,
-    /// The writer at whose line it next looks ahead.
-    next_look: WriterId,
+    /// When it next looks ahead, and from which writer on, while any is expected to send petitions.
+    next_look: Option<(Time, WriterId)>,
 }
 
 impl Sessions {
@@ -69,7 +69,7 @@ impl Sessions {
             writers: BTreeMap::new(),
             free_ids: BTreeSet::new(),
             imaging: Imaging::new(role),
-            room: Room::new(role.map.active().count(), opened.room_for_a_cut()),
+            room: Room::new(role.map.active().count(), opened.room_for_a_cut(), role.lagging_max > 0),
             settling: Settling::default(),
             evictions: Evictions::default(),
             standing: BTreeSet::new(),
@@ -78,7 +78,7 @@ impl Sessions {
             last_closed_at: now,
             last_settled_at: now,
             is_throttled: false,
-            next_look: WriterId::default(),
+            next_look: None,
         }
     }
 
@@ -131,7 +131,7 @@ impl Sessions {
             let scope = Scope::from_line(self.control.read_line(control::scope(writer_id)), it.incarnation);
             scope.is_some_and(|scope| !tables.iter().any(|&table| scope.has(table)))
                 && it.waits_for_its_turn()
-                && it.docket.is_empty()
+                && !it.docket.is_waiting()
                 && !draft.combiner.has_undecided(it.incarnation)
         };
         self.writers
@@ -189,7 +189,7 @@ impl Sessions {
             draft
                 .metadata
                 .writer_id_of(holder)
-                .filter(|writer_id| self.writers.get(writer_id).is_some_and(|it| it.docket.is_empty()))
+                .filter(|writer_id| self.writers.get(writer_id).is_some_and(|it| !it.docket.is_waiting()))
                 .into_iter()
                 .for_each(|writer_id| self.evict(shared, draft, writer_id, Eviction::SlowWithLock));
         }

@@ -4,6 +4,7 @@ use super::room::Turns;
 use crate::model::activity::Totals;
 use crate::model::bounded::{RULING_BYTES_MAX, Ruling, SHARED_RULING_BYTES};
 use crate::model::ids::BatchNumber;
+use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::Metadata;
 use crate::node::arbiter::{Arbiter, Case, Heard, Obstacle};
 use crate::node::sequencer::draft::Draft;
@@ -11,7 +12,7 @@ use crate::wire::inbox::{Posted, Recipients, Session};
 use crate::wire::petition::Petition;
 use farline_verbs::Region;
 use farline_verbs::rules::Rule;
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 /// How far a writer's batches go in the cut.
@@ -24,8 +25,10 @@ pub struct Taken {
     pub has_guarded: bool,
 }
 
-/// The arbiter's time is shared out with the room for rulings: so many steps count as a byte.
+/// The arbiter's time is shared out with the room for rulings: so many steps count as a byte, or so many if their cells have
+/// been found.
 const STEPS_PER_BYTE: usize = 32;
+const PREPARED_STEPS_PER_BYTE: usize = 256;
 
 /// Whether a writer may have more rulings kept than it is sure of. If not, it must take some before the next is made.
 pub fn has_shared_room(metadata: &Metadata) -> bool {
@@ -33,12 +36,17 @@ pub fn has_shared_room(metadata: &Metadata) -> bool {
     kept.map(|bytes| bytes.saturating_sub(RULING_BYTES_MAX)).sum::<usize>() < SHARED_RULING_BYTES
 }
 
-/// One writer's next batches, which are ready and have had to wait.
+/// The petitions of one writer's next batches, which have been found ahead of their cuts or have had to wait.
 #[derive(Debug, Default)]
 pub struct Docket {
     petitions: BTreeMap<BatchNumber, Case>,
     /// The last whose post here, if it has one, has been found whole.
     checked: BatchNumber,
+    /// The last that has been found ready, and the last whose post has been looked at.
+    ready: BatchNumber,
+    looked_at: BatchNumber,
+    /// Whether the last batch that was ready had a petition, as the next then may.
+    pub expects_petitions: bool,
 }
 
 impl Docket {
@@ -55,6 +63,8 @@ impl Docket {
         let mut take_room = |bytes: usize| turns.take(writer.writer_id, bytes);
         for batch in ready.map(BatchNumber) {
             let posted = Posted::find(inboxes, writer, batch);
+            (self.ready, self.looked_at) = (batch.max(self.ready), batch.max(self.looked_at));
+            self.expects_petitions = posted.is_some_and(Posted::has_petition);
             let recipients = Recipients::find(control, draft.members, writer, batch);
             if taken.obstacle.is_none() && Rule::R4.holds() {
                 // The next ready line brings them again.
@@ -105,30 +115,36 @@ impl Docket {
         taken
     }
 
-    /// Has the values read that the petitions of these ready batches lack. Returns how many steps it has gone through.
+    /// Prepares the petitions whose posts have come. Their batches take another trip or two to
+    /// become ready, in which the values that they lack are read. Returns how many steps it has gone through.
     pub fn look_ahead(
         &mut self,
         arbiter: &mut Arbiter,
         metadata: &Metadata,
         inboxes: &Region,
-        (writer, ready): (Session, RangeInclusive<u64>),
+        writer: Session,
     ) -> usize {
         let mut steps = 0;
-        for batch in ready.map(BatchNumber) {
-            if let Entry::Vacant(entry) = self.petitions.entry(batch)
-                && let Some(posted) = Posted::find(inboxes, writer, batch).filter(|it| it.has_petition())
-                && let Some(petition) = Petition::from_words(&posted.petition(inboxes))
-            {
-                steps += petition.steps();
-                // Whatever is in its way is found again when it is to be heard.
-                _ = arbiter.prepare(metadata, entry.insert(Case::new(petition)));
+        while self.looked_at.0 < self.ready.0 + BATCHES_IN_FLIGHT as u64
+            && let Some(posted) = Posted::find(inboxes, writer, self.looked_at.next())
+            && (!posted.has_petition() || posted.is_whole(inboxes))
+        {
+            self.looked_at = self.looked_at.next();
+            if let Some(mut case) = Petition::from_words(&posted.petition(inboxes)).map(Case::new) {
+                steps += case.petition.steps();
+                if !case.petition.is_blind() {
+                    // Whatever is in its way is found again when it is to be heard.
+                    _ = arbiter.prepare(metadata, &mut case);
+                }
+                self.petitions.insert(self.looked_at, case);
             }
         }
         steps
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.petitions.is_empty()
+    /// Whether a petition waits here whose batch is ready.
+    pub fn is_waiting(&self) -> bool {
+        self.petitions.first_key_value().is_some_and(|(&batch, _)| batch <= self.ready)
     }
 
     /// One that has to wait has its values read meanwhile. It is not gone through again until they have come, so
@@ -153,7 +169,9 @@ impl Docket {
         }
         let case = self.petitions.remove(&batch).or_else(|| Petition::from_words(&words()).map(Case::new));
         let mut case = case.ok_or(Obstacle::Malformed)?;
-        take_room(case.petition.steps() / STEPS_PER_BYTE);
+        let per_byte =
+            if draft.arbiter.has_found_cells(&case) { PREPARED_STEPS_PER_BYTE } else { STEPS_PER_BYTE };
+        take_room(case.petition.steps() / per_byte);
         let result = if may_be_heard(&case.petition) {
             draft.arbiter.hear(draft.metadata, &mut case, draft.cut.number)
         } else {

@@ -17,30 +17,31 @@ use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::Session;
 use crate::wire::layout::control;
 use farline_verbs::rules::Rule;
+use std::time::Duration;
 
-/// It looks ahead at about so many steps before the node sees to the open cut again.
+/// It looks ahead at about so many steps before the node sees to its other work, and goes round the writers this often.
 const STEPS_PER_LOOK: usize = 4096;
+const LOOK_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Sessions {
-    /// Goes on round the writers while a cut is open, so that their next petitions find their values. Returns whether any was new.
-    pub fn look_ahead(&mut self, metadata: &Metadata, arbiter: &mut Arbiter) -> bool {
-        let mut steps = 0;
-        for (&writer_id, watched) in self.writers.range_mut(std::mem::take(&mut self.next_look)..) {
-            if steps >= STEPS_PER_LOOK {
-                self.next_look = writer_id;
-                break;
-            }
-            let [incarnation, ready, ..] = self.control.read_line(control::ready(writer_id));
-            if incarnation == watched.incarnation.0
-                && ready > std::mem::replace(&mut watched.looked_at, ready)
-            {
-                let last = metadata.sessions[&writer_id].1.last_batch.0;
-                let writer = Session { writer_id, incarnation: watched.incarnation };
-                let batches = (writer, last + 1..=ready.min(last + BATCHES_IN_FLIGHT as u64));
-                steps += watched.docket.look_ahead(arbiter, metadata, &self.inboxes, batches);
-            }
+    /// Goes on round the writers while a cut is open, and prepares their next petitions.
+    pub fn look_ahead(&mut self, shared: &mut Shared, metadata: &Metadata, arbiter: &mut Arbiter) {
+        if arbiter.is_behind() || !self.next_look.is_some_and(|(moment, _)| shared.is_due(moment)) {
+            return;
         }
-        steps > 0
+        let (first, mut steps) = (self.next_look.take().unwrap_or_default().1, 0);
+        let mut is_expecting = first != WriterId::default();
+        for (&writer_id, it) in self.writers.range_mut(first..).filter(|it| it.1.docket.expects_petitions) {
+            if steps >= STEPS_PER_LOOK {
+                (self.next_look, shared.wake) = (Some((shared.now, writer_id)), shared.now);
+                return;
+            }
+            let writer = Session { writer_id, incarnation: it.incarnation };
+            steps += it.docket.look_ahead(arbiter, metadata, &self.inboxes, writer);
+            is_expecting = true;
+        }
+        self.next_look = is_expecting.then_some((shared.now + LOOK_INTERVAL, WriterId::default()));
+        self.next_look.inspect(|&(moment, _)| _ = shared.is_due(moment));
     }
 
     /// Includes every batch that is ready, and returns the writers that have been silent for too long.
@@ -111,6 +112,9 @@ impl Sessions {
                 totals,
                 batches,
             );
+            if watched.docket.expects_petitions {
+                self.next_look.get_or_insert((now, WriterId::default()));
+            }
             watched.is_put_off |= obstacle.is_some();
             watched.has_guarded |= has_guarded;
             silent.extend((obstacle == Some(Obstacle::Malformed)).then_some(writer_id));

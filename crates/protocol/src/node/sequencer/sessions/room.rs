@@ -22,6 +22,8 @@ const BUSY_ONE_IN: usize = 16 << HALVINGS_MAX;
 
 /// No further petition is heard for a cut once its rulings take this much, since the configuration store may have to keep them.
 const RULINGS_BYTES: usize = 64 << 10;
+/// Where members may lag, it keeps no cut (E7).
+const RULINGS_BYTES_GOING_ROUND: usize = 4 * RULINGS_BYTES;
 
 /// Shares out some kind of room in a cut.
 #[derive(Debug, Default)]
@@ -60,6 +62,7 @@ impl Turns {
 pub struct Room {
     members: usize,
     writers_per_cut: usize,
+    rulings_bytes: usize,
     /// Only the ids that leave this remainder by this divisor go in this cut.
     remainder: usize,
     divisor: usize,
@@ -74,10 +77,11 @@ pub struct Room {
 
 impl Room {
     /// For a map with so many active members.
-    pub fn new(members: usize, writers_per_cut: usize) -> Room {
+    pub fn new(members: usize, writers_per_cut: usize, goes_round: bool) -> Room {
         Room {
             members,
             writers_per_cut,
+            rulings_bytes: if goes_round { RULINGS_BYTES_GOING_ROUND } else { RULINGS_BYTES },
             remainder: 0,
             divisor: 1,
             halvings: 0,
@@ -109,7 +113,7 @@ impl Room {
         // A writer's last batch may take it a quarter beyond its share.
         self.small_bytes = share_bytes(self.members, writers) / 4 * 5;
         self.large_loads.begin_cut(cluster_load_bytes(self.members));
-        self.rulings.begin_cut(RULINGS_BYTES);
+        self.rulings.begin_cut(self.rulings_bytes);
         self.divisor =
             if writers > self.writers_per_cut { WRITERS_MAX.div_ceil(self.writers_per_cut) } else { 1 };
         self.remainder = (self.remainder + 1) % self.divisor;
@@ -135,7 +139,7 @@ mod tests {
 
     #[test]
     fn shares_shrink_while_cuts_are_long_but_only_so_far() {
-        let mut room = Room::new(3, WRITERS_MAX);
+        let mut room = Room::new(3, WRITERS_MAX, false);
         let sharers = [5, 300, 150, 300, 300, 300, 300, 50, 50, 50, 50, 50].map(|took_ms| {
             room.note_cut(Duration::from_millis(took_ms));
             room.sharers(1)
@@ -146,7 +150,7 @@ mod tests {
     #[test]
     fn idle_writers_take_nothing_from_shares_that_have_shrunk() {
         for (busy, sharers) in [(0, 25), (2, 32), (25, 400)] {
-            let mut room = Room::new(3, WRITERS_MAX);
+            let mut room = Room::new(3, WRITERS_MAX, false);
             for _ in 0..10 {
                 room.begin_cut(25);
                 assert!((1..=25).all(|id| room.take(WriterId(id), if id <= busy { 200_000 } else { 500 })));
@@ -158,7 +162,7 @@ mod tests {
 
     #[test]
     fn writers_that_are_too_many_for_one_cut_each_get_into_one_of_the_next_few() {
-        let (mut room, mut named) = (Room::new(3, 2048), Vec::new());
+        let (mut room, mut named) = (Room::new(3, 2048, false), Vec::new());
         for cuts in 1..=5 {
             room.begin_cut(WRITERS_MAX);
             named.extend((0..WRITERS_MAX as u16).filter(|&id| room.may_name(WriterId(id))));
@@ -170,7 +174,7 @@ mod tests {
 
     #[test]
     fn large_loads_take_turns_and_hold_up_no_small_one() {
-        let (mut room, large) = (Room::new(3, WRITERS_MAX), cluster_load_bytes(3) / 2);
+        let (mut room, large) = (Room::new(3, WRITERS_MAX, false), cluster_load_bytes(3) / 2);
         let mut cut = || {
             room.begin_cut(6);
             Vec::from_iter((1..=6).filter(|&id| room.take(WriterId(id), if id == 2 { 100 } else { large })))

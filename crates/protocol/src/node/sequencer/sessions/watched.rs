@@ -20,8 +20,6 @@ pub struct Watched {
     /// Whether the arbiter has decided any of its updates.
     pub(super) has_guarded: bool,
     pub(super) docket: Docket,
-    /// The last batch that was ready when the sequencer last looked ahead.
-    pub(super) looked_at: u64,
     /// Whether it has been told that it has joined.
     is_welcomed: bool,
     pub(super) heartbeat: u64,
@@ -54,7 +52,6 @@ impl Watched {
             may_be_far: false,
             has_guarded: false,
             docket: Docket::default(),
-            looked_at: 0,
             is_welcomed: false,
             heartbeat: 0,
             heard: running,
