@@ -589,6 +589,7 @@ mod without {
         b4_values_kept_until_settled: B4 in bounded(HICCUPING_SEEDS),
         b5_petitions_wait_for_the_combiner: B5 in script(include_str!("trading.ron")),
         b6_rulings_outlast_a_session: B6 in bounded(RACING_SEEDS),
+        b8_values_outlast_only_an_epoch_that_lost_none: B8 in bounded(HICCUPING_SEEDS),
     }
 }
 

@@ -101,7 +101,7 @@ pub struct Settings {
     pub log_bytes: u64,
     /// How many records the node changes, or fetches for a rebuild, before it looks up.
     pub apply_step_records: usize,
-    /// About how many values of bounded counters the node keeps while it is the sequencer. Each takes 24 bytes.
+    /// About how many values of bounded counters the node keeps while it is the sequencer. Each takes 26 bytes.
     pub bounded_values: usize,
     /// How much of a shard one READ copies, where trips are short and the link is quick.
     pub copy_bytes: u64,

@@ -23,6 +23,8 @@ pub struct Case {
     pub(super) lacking: Vec<(u32, u64)>,
     /// How often the arbiter had forgotten all, and the cut that it had come to, when they were found.
     pub(super) found_at: Option<(u32, CutNumber)>,
+    /// How many values the arbiter had wanted in all by then.
+    pub(super) wanted_until: u64,
 }
 
 /// What has come of a petition.
@@ -52,7 +54,7 @@ impl Columns<'_> {
 
 impl Case {
     pub fn new(petition: Petition) -> Case {
-        Case { petition, cells: Vec::new(), lacking: Vec::new(), found_at: None }
+        Case { petition, cells: Vec::new(), lacking: Vec::new(), found_at: None, wanted_until: 0 }
     }
 
     /// Decides its updates, in order. It must have all its cells among the `values`.

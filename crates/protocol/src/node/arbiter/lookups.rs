@@ -108,6 +108,12 @@ impl Lookups {
             shared.now + INTERVAL_PER_REQUEST * (u32::from(role.is_large) * self.fanout.parts().len() as u32);
     }
 
+    pub fn give_all_up(&mut self) {
+        let mut sent = Vec::from_iter(self.sent.drain());
+        sent.sort_unstable_by_key(|&(serial, _)| serial);
+        self.unsent.extend(sent.into_iter().flat_map(|(_, (_, lookups))| lookups));
+    }
+
     /// Those of a request that has ended. If it has failed, they are kept to be sent again.
     pub fn take_answered(&mut self, now: Time, label: Label, is_answered: bool) -> Vec<Lookup> {
         let (_, mut lookups) = self.sent.remove(&label.serial).unwrap_or_default();

@@ -1,8 +1,9 @@
 //! The arbiter: the part of the sequencer that decides the conditions on bounded counters.
 //!
 //! B1: it hears each batch's petition as the batch goes in a cut, and so sees every change to them in the order in which
-//! the replicas will apply it. `values` has what that comes to. Each epoch starts with none, and a batch that needs one
-//! waits while `lookups` reads it. A *blind* batch, which neither tests nor fetches, needs none. So a load costs no memory here.
+//! the replicas will apply it. `values` has what that comes to. A new sequencer starts with none (B8), and a batch that
+//! needs one waits while `lookups` reads it. A *blind* batch, which neither tests nor fetches, needs none. So a load
+//! costs no memory here.
 //!
 //! Nearly all its work is done ahead of the cut, in small steps: a `case` is parsed, and has its values found or read.
 
@@ -27,7 +28,7 @@ use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Outbox};
 use lookups::{Lookup, Lookups};
 use std::collections::VecDeque;
-use values::{CELL_LIFETIME_CUTS, Cell, Found, KEY_BITS, Values};
+use values::{Cell, Found, KEY_BITS, Values};
 
 /// A counter's key has the number of its field above that of its line.
 const LINE_BITS: u32 = 40;
@@ -51,6 +52,8 @@ pub struct Arbiter {
     lookups: Lookups,
     /// The values that have been found lacking, and have no entry yet. Some may come twice.
     wanted: VecDeque<Lookup>,
+    /// How many have left that queue.
+    wanted_earlier: u64,
     is_behind: bool,
     /// How often it has forgotten all.
     generation: u32,
@@ -71,6 +74,7 @@ impl Arbiter {
             values_max,
             lookups: Lookups::default(),
             wanted: VecDeque::new(),
+            wanted_earlier: 0,
             is_behind: false,
             generation: 0,
             last_blind: CutNumber(0),
@@ -79,6 +83,11 @@ impl Arbiter {
             keys: Vec::new(),
             cells: Vec::new(),
         }
+    }
+
+    /// For a later epoch, in which no answer to its requests counts.
+    pub fn ask_afresh(&mut self) {
+        self.lookups.give_all_up();
     }
 
     /// Says that every decision so far is in the cut that is `drafted`, or in an earlier one.
@@ -120,6 +129,7 @@ impl Arbiter {
         for index in 0..ENTRIES_PER_STEP {
             self.values.prefetch_if_due(index, self.wanted.iter().map(|it| it.key));
             let Some(lookup) = self.wanted.pop_front() else { break };
+            self.wanted_earlier += 1;
             if self.values.find(lookup.key) == Found::Nothing {
                 self.values.await_value(lookup.key);
                 self.lookups.held.push_back((self.last_blind, lookup));
@@ -139,7 +149,7 @@ impl Arbiter {
     /// Whether a case may be heard with the cells that it has. A blind one has none for the values that were not here, and those
     /// may have been asked for since.
     pub fn has_found_cells(&self, case: &Case) -> bool {
-        let is_fresh = |cut: CutNumber| self.values.clock.now.0 <= cut.0 + CELL_LIFETIME_CUTS;
+        let is_fresh = |cut| self.values.clock.spares_cells_found_at(cut);
         case.found_at.is_some_and(|(generation, cut)| generation == self.generation && is_fresh(cut))
             && case.lacking.is_empty()
             && !case.petition.is_blind()
@@ -153,7 +163,7 @@ impl Arbiter {
         if self.has_found_cells(case) {
             return Ok(());
         }
-        let Case { petition, cells, lacking, found_at } = case;
+        let Case { petition, cells, lacking, found_at, wanted_until } = case;
         *found_at = None;
         self.keys.clear();
         for &Counter { table, line, span } in &petition.asked {
@@ -163,13 +173,14 @@ impl Arbiter {
             self.add_keys(*table, *span, lines.numbers())?;
         }
         self.find_cells(metadata, petition.is_blind(), cells, lacking)?;
+        *wanted_until = self.wanted_earlier + self.wanted.len() as u64;
         *found_at = Some((self.generation, self.values.clock.now));
         if lacking.is_empty() { Ok(()) } else { Err(Obstacle::Waits) }
     }
 
     /// Gives a case the cells of the values that have come since it was prepared, and returns whether one is still being read.
     /// There is then no need to look at the rest.
-    pub fn still_lacks(&mut self, Case { cells, lacking, found_at, .. }: &mut Case) -> bool {
+    pub fn still_lacks(&mut self, Case { cells, lacking, found_at, wanted_until, .. }: &mut Case) -> bool {
         if found_at.is_none_or(|(generation, _)| generation != self.generation) {
             return false;
         }
@@ -180,7 +191,7 @@ impl Arbiter {
                 Found::Cell(cell) => cells[position as usize] = cell,
                 Found::Awaited => return true,
                 // It has yet to be asked for, or else it has come and been forgotten.
-                Found::Nothing => return !self.wanted.is_empty(),
+                Found::Nothing => return self.wanted_earlier < *wanted_until,
             }
             lacking.pop();
         }

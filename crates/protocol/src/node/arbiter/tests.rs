@@ -142,50 +142,34 @@ fn changes_with_no_bound_keep_their_order_and_their_side_of_each_bound() {
 }
 
 #[test]
-#[ignore = "TEMP"]
-fn speed() {
-    for communities in [1_280_000u64, 20_000_000] {
-        let (mut random, metadata, mut arbiter) =
-            (fastrand::Rng::with_seed(2), metadata(), Arbiter::new(24 << 20));
-        let mut draw = || {
-            ((random.f64().powf(1.0 / 0.26) * communities as f64) as u64).wrapping_mul(0x9E3779B1) % RECORDS
-        };
-        let t = std::time::Instant::now();
-        for c in 0..communities / 1000 {
-            let mut case = petition((0..1000).map(|i| {
-                [((c * 1000 + i).wrapping_mul(7919) % communities * 0x9E3779B1 % RECORDS, BELOW, 5)]
-            }));
-            _ = arbiter.prepare(&metadata, &mut case);
-            arbiter.await_some();
-            answer_lookups(&mut arbiter, 900);
-        }
-        println!("learn {:?}", t.elapsed() / communities as u32);
-        for _ in 0..3 {
-            let words = Vec::from_iter((0..3000).map(|_| {
-                petition((0..150).map(|_| {
-                    let (to, from) = (draw(), draw());
-                    [(to, BELOW, 900 + to % 16), (from, ADD, u64::MAX), (to, ADD, 1)]
-                }))
-                .petition
-                .to_words()
-            }));
-            let t0 = std::time::Instant::now();
-            let mut cases = Vec::from_iter(words.iter().map(|w| Case::new(Petition::from_words(w).unwrap())));
-            let t1 = std::time::Instant::now();
-            cases.iter_mut().for_each(|c| arbiter.prepare(&metadata, c).unwrap());
-            let t2 = std::time::Instant::now();
-            let refused: u64 = cases
-                .into_iter()
-                .map(|mut c| arbiter.hear(&metadata, &mut c, CutNumber(1)).unwrap().refused)
-                .sum();
-            let t3 = std::time::Instant::now();
-            let ns = |d: std::time::Duration| d.as_nanos() as f64 / 450_000.0;
-            println!(
-                "{communities}: parse {:.1} prepare {:.1} hear {:.1} refused {refused}",
-                ns(t1 - t0),
-                ns(t2 - t1),
-                ns(t3 - t2)
-            );
-        }
+fn a_petition_that_was_prepared_long_ago_finds_its_cells_again() {
+    let (mut arbiter, metadata) = (Arbiter::new(8), metadata());
+    let learn = |arbiter: &mut Arbiter, case: &mut Case, value| {
+        assert_eq!(arbiter.prepare(&metadata, case), Err(Obstacle::Waits));
+        arbiter.await_some();
+        answer_lookups(arbiter, value);
+        assert_eq!(arbiter.prepare(&metadata, case), Ok(()));
+    };
+    let mut early = petition([[(0, BELOW, 5)]]);
+    learn(&mut arbiter, &mut early, 4);
+    // Its cell goes to another counter.
+    for cut in 1..100 {
+        arbiter.note_progress(CutNumber(cut), CutNumber(cut - 1));
+        learn(&mut arbiter, &mut petition([[(cut, BELOW, 5)]]), 9);
     }
+    assert!(arbiter.values.numbers.len() < 30 && !arbiter.values.numbers.contains(&4));
+    learn(&mut arbiter, &mut early, 4);
+    assert_eq!(arbiter.hear(&metadata, &mut early, CutNumber(100)).unwrap().refused, 0);
+}
+
+#[test]
+fn a_blind_change_that_was_prepared_reaches_a_value_that_has_come_since() {
+    let (mut arbiter, metadata) = (Arbiter::new(100), metadata());
+    let (mut blind, mut test) = (petition([[(7, ADD, 1)]]), petition([[(7, BELOW, 5)]]));
+    assert_eq!(arbiter.prepare(&metadata, &mut blind), Ok(()));
+    _ = arbiter.prepare(&metadata, &mut test);
+    arbiter.await_some();
+    answer_lookups(&mut arbiter, 4);
+    arbiter.hear(&metadata, &mut blind, CutNumber(1)).unwrap();
+    assert_eq!(arbiter.hear(&metadata, &mut test, CutNumber(1)).unwrap().refused, 1);
 }

@@ -22,8 +22,8 @@ const SEGMENT_ENTRIES: usize = 1 << 16;
 /// Entries are prefetched in bursts of this many, since only misses in the TLB that are close together overlap.
 const PREFETCH_BURST: usize = 32;
 
-/// B4: a cell that has been found may be used for so many further cuts. No sweep forgets it before the last of those has settled.
-pub const CELL_LIFETIME_CUTS: u64 = 32;
+/// For so many cuts a cell may be used once it has been found. A table of only a few values must forget sooner.
+const CELL_LIFETIME_CUTS: u64 = 32;
 
 /// Where one value is. What is put in the default one is lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -92,7 +92,7 @@ impl Segment {
         let mut kept = std::mem::take(&mut self.entries);
         kept.retain(|entry| entry.key() != 0);
         // B4: a value that is not here is read from a replica, which must have its last change by then.
-        if kept.len() >= most && (self.swept.0 + CELL_LIFETIME_CUTS < clock.settled.0 || !Rule::B4.holds()) {
+        if kept.len() >= most && (self.swept.0 + clock.cell_lifetime < clock.settled.0 || !Rule::B4.holds()) {
             let unused = kept.extract_if(.., |entry| entry.flagged_key & (IS_KNOWN | IS_USED) == IS_KNOWN);
             vacant.extend(unused.map(|entry| entry.cell));
             kept.iter_mut().for_each(|entry| entry.flagged_key &= !IS_USED);
@@ -116,9 +116,16 @@ pub struct Clock {
     /// A cut that it has shown and that has settled, and the next that is to take its place.
     settled: CutNumber,
     settling: CutNumber,
+    cell_lifetime: u64,
 }
 
 impl Clock {
+    /// B4: whether a cell may still be used that was found when it showed this `cut`. No sweep forgets the cell before the last such
+    /// use has settled.
+    pub fn spares_cells_found_at(&self, cut: CutNumber) -> bool {
+        self.now.0 <= cut.0 + self.cell_lifetime
+    }
+
     /// Every decision so far is in the cut that is `drafted`, or in an earlier one.
     pub fn advance(&mut self, drafted: CutNumber, settled: CutNumber) {
         if self.settling <= settled {
@@ -157,7 +164,7 @@ impl Values {
             most_in_a_segment: most / count,
             numbers: vec![0],
             vacant: Vec::new(),
-            clock: Clock::default(),
+            clock: Clock { cell_lifetime: CELL_LIFETIME_CUTS.min(most as u64 / 4), ..Clock::default() },
         }
     }
 

@@ -74,7 +74,7 @@ impl Replica {
                 shared.respond(rpc, &not_now("the node has been sealed"));
             }
             if let Some(sequencer) = serving.sequencer {
-                sequencer.resign(shared);
+                self.legacy = Some(sequencer.resign(shared, &membership.role));
                 shared.time_cuts_under(&membership.role.map);
             }
         }
@@ -156,6 +156,7 @@ impl Replica {
             self.sealed = self.sealed.max(map.epoch);
             return Ok(false);
         }
+        self.legacy.take_if(|_| me != Some(map.sequencer()));
         if me.is_none() || !is_same_cluster {
             self.give_up_everything(shared);
         }
@@ -284,6 +285,6 @@ impl Replica {
         // Or it would need their addresses twice over when it joins again, as all nodes do after a restore.
         [CONTROL, INBOXES, HISTORY, OUTCOMES].into_iter().for_each(|region| self.memory.unregister(region));
         (self.settled, self.handed, self.rescued) = (None, None, Rescued::default());
-        (self.floor, self.tail_copies) = (CutNumber(0), None);
+        (self.floor, self.tail_copies, self.legacy) = (CutNumber(0), None, None);
     }
 }

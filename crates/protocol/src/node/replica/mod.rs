@@ -29,7 +29,7 @@ use crate::node::recovery::handed::Handed;
 use crate::node::recovery::images::Images;
 use crate::node::recovery::log::{Log, Outlook};
 use crate::node::recovery::tail_copy::TailCopies;
-use crate::node::sequencer::Sequencer;
+use crate::node::sequencer::{Legacy, Sequencer};
 use crate::node::store::Tables;
 use crate::wire::fetching::CopyQuestion;
 use crate::wire::layout::control;
@@ -98,6 +98,7 @@ pub struct Replica {
     levelling: Levelling,
     loaded: Option<Loaded>,
     tail_copies: Option<TailCopies>,
+    legacy: Option<Legacy>,
     /// No shard needs its log up to this cut.
     pub floor: CutNumber,
 }
@@ -149,6 +150,7 @@ impl Replica {
             levelling: Levelling::default(),
             loaded: None,
             tail_copies: None,
+            legacy: None,
             floor,
         }
     }
@@ -448,7 +450,9 @@ impl Replica {
         applier.grants_keys = true;
         let opened = self.opened.as_deref().filter(|_| role.map.sequencer() == role.me);
         let sequencer = opened
-            .map(|it| Sequencer::new(shared, role, it, applier, &self.memory, &self.settings))
+            .map(|it| {
+                Sequencer::new(shared, role, it, applier, &self.memory, &self.settings, self.legacy.take())
+            })
             .transpose()?;
         *serving = Some(Serving { sequencer, awaiting: Vec::new(), foresight: Foresight::default() });
         self.memory.grant(role.map.member_key());

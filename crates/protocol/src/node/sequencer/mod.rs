@@ -2,18 +2,20 @@
 //!
 //! This file drafts a cut, opens, closes and settles it. `sessions` watches the writers and takes their batches, once `imaging` allows that.
 //! `commands` carries out clients' orders, `spreading` has the members store and apply a cut, and `acknowledgements` tells the writers.
-//! `receipts` adds those of the redo log.
+//! `receipts` adds those of the redo log. Its `legacy` may outlast the epoch.
 
 mod acknowledgements;
 mod commands;
 mod draft;
 mod imaging;
+mod legacy;
 mod policy;
 mod receipts;
 mod sessions;
 mod spreading;
 
 pub use commands::would_take_restore;
+pub use legacy::Legacy;
 
 use super::applier::Applier;
 use super::arbiter::Arbiter;
@@ -80,6 +82,7 @@ impl Sequencer {
         applier: &Applier,
         memory: &Memory,
         settings: &Settings,
+        legacy: Option<Legacy>,
     ) -> std::io::Result<Sequencer> {
         let acknowledgements = Acknowledgements::new(applier, memory)?;
         applier.control.store(control::CLOSED, applier.metadata.cut.0);
@@ -88,7 +91,9 @@ impl Sequencer {
             metadata: applier.metadata.clone(),
             control: Arc::clone(&applier.control),
             combiner: Combiner::new(role),
-            arbiter: Arbiter::new(settings.bounded_values),
+            arbiter: legacy
+                .and_then(|it| it.arbiter_for(opened))
+                .unwrap_or_else(|| Arbiter::new(settings.bounded_values)),
             sessions: Sessions::new(shared.now, role, opened, applier),
             commands: Commands::new(role, applier),
             acknowledgements,
@@ -162,7 +167,7 @@ impl Sequencer {
     }
 
     /// Ends with the epoch.
-    pub fn resign(self, shared: &mut Shared) {
+    pub fn resign(self, shared: &mut Shared, role: &Role) -> Legacy {
         // The next map may be of another history.
         self.control.store(control::DURABLE, 0);
         self.sessions.end();
@@ -171,6 +176,8 @@ impl Sequencer {
         for rpc in unsettled.chain(owed).chain(self.commands.into_callers()) {
             shared.respond(rpc, &Response::NotNow("the map is changing".into()));
         }
+        let cut = Some(self.metadata.cut).filter(|_| !self.combiner.has_decided_on_bounded());
+        Legacy { arbiter: self.arbiter, map: Arc::clone(&role.map), cut }
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
