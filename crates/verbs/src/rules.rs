@@ -170,7 +170,8 @@ mod sabotage {
         let rules = [
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11,
             C12, D2, E9, D1, D4, D5, D8, E8, E1, E2, E3, E4, E5, E6, E7, E10, E11, E12, E13, E14, L1, L2, L3,
-            L4, L5, B1, B2, B3, B4, B5, B6, B7, B8, P5, P6, P7, P8, P9, P10, P11, P12, P13, P14, G1, G2, G3, G4,
+            L4, L5, B1, B2, B3, B4, B5, B6, B7, B8, P5, P6, P7, P8, P9, P10, P11, P12, P13, P14, G1, G2, G3,
+            G4,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

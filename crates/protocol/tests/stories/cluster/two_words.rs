@@ -20,10 +20,10 @@ stories! {
 const TOKEN: Token = Token { serial: 0, tag: 0 };
 
 /// A record of which the sequencer has no replica.
-struct Record {
-    story: Story,
-    place: Place,
-    replicas: Vec<u16>,
+pub struct Record {
+    pub story: Story,
+    pub place: Place,
+    pub replicas: Vec<u16>,
 }
 
 fn first(rig: &mut Rig) -> &mut ClientEngine {
@@ -32,7 +32,7 @@ fn first(rig: &mut Rig) -> &mut ClientEngine {
 
 impl Record {
     /// No map can change, and both clients have joined.
-    fn new() -> Record {
+    pub fn new() -> Record {
         let story = Story::under_one_map();
         let sequencer = story.rig.witnesses()[0];
         let replicas = |id| holders(&story.rig, story.table, id);
@@ -46,13 +46,13 @@ impl Record {
         record
     }
 
-    fn submit(&mut self, client: fn(&mut Rig) -> &mut ClientEngine, action: Action, operand: u64) {
+    pub fn submit(&mut self, client: fn(&mut Rig) -> &mut ClientEngine, action: Action, operand: u64) {
         let (now, step) =
             (self.story.rig.now(), Step { place: self.place, operand, span: Span::new(8, 8), action });
         client(&mut self.story.rig).update(TOKEN, now..Time::MAX, &[step]);
     }
 
-    fn outcome_within(
+    pub fn outcome_within(
         &mut self,
         client: fn(&mut Rig) -> &mut ClientEngine,
         limit_ms: u64,
@@ -67,12 +67,12 @@ impl Record {
     }
 
     #[track_caller]
-    fn promptly(&mut self, action: Action, operand: u64) {
+    pub fn promptly(&mut self, action: Action, operand: u64) {
         self.submit(first, action, operand);
         assert_eq!(self.outcome_within(first, 2 * PROMPT_MS), Some(Outcome::Committed));
     }
 
-    fn words(&self) -> Vec<Lock> {
+    pub fn words(&self) -> Vec<Lock> {
         let word = |node| {
             let registry = self.story.rig.hosts[node].memory.registry();
             let table = registry.region(layout::table_region(self.place.table())).expect("it has the table");

@@ -1,0 +1,54 @@
+//! The arbiter has its values by the time that a petition is to be heard.
+
+use super::closing_early::{PROMPT_MS, Story};
+use super::*;
+use farline_protocol::Time;
+use farline_protocol::client::Token;
+use farline_protocol::model::update::{Action, Change, Collation, Comparison, Span, Step};
+use std::ops::Range;
+
+/// Tests a bounded counter of each of these records.
+fn begin_testing(story: &mut Story, ids: Range<u64>) {
+    let action = Action::Bound(Comparison::Equal, Collation::Unsigned);
+    let bound = |id| Step { place: story.table.place(id), operand: 0, span: Span::new(16, 8), action };
+    let (steps, now) = (Vec::from_iter(ids.map(bound)), story.rig.now());
+    story.rig.client.update(Token { serial: 0, tag: 0 }, now..Time::MAX, &steps);
+}
+
+/// Only the sequencer gets its post, so the batch cannot become ready.
+#[test]
+fn values_are_read_while_a_batch_is_still_being_posted() {
+    let mut story = Story::under_one_map();
+    let sequencer = story.rig.witnesses()[0];
+    begin_testing(&mut story, 0..1);
+    story.rig.await_commit();
+    story.rig.hold(move |it| (it.from == rig::CLIENT && it.to != sequencer) || it.is_fetch());
+    let steps = Vec::from_iter((1..256).map(|id| Step {
+        place: story.table.place(id),
+        operand: 1,
+        span: Span::new(16, 8),
+        action: Action::Bounded(Change::AddInteger),
+    }));
+    let bound = Step { action: Action::Bound(Comparison::Less, Collation::Unsigned), ..steps[0] };
+    let now = story.rig.now();
+    story.rig.client.update(Token { serial: 0, tag: 0 }, now..Time::MAX, &[&[bound], &steps[..]].concat());
+    story.rig.run_until(300, |rig| rig.wire.iter().any(|it| it.from == sequencer && it.is_fetch()));
+    story.rig.release();
+    story.rig.await_commit();
+}
+
+#[test]
+fn a_sequencer_that_keeps_its_role_reads_no_value_again() {
+    let mut story = Story::new();
+    let (sequencer, late) = (story.rig.witnesses()[0], story.others[0]);
+    begin_testing(&mut story, 0..256);
+    story.rig.await_commit();
+    story.rig.freeze(late);
+    story.rig.run_until(FAILOVER_MS, |rig| !rig.is_active(late));
+    story.rig.add(story.table);
+    assert_eq!(story.rig.witnesses()[0], sequencer);
+    story.rig.hold(move |it| it.from == sequencer && it.is_fetch());
+    begin_testing(&mut story, 0..256);
+    assert!(story.is_done_within(2 * PROMPT_MS));
+    story.rig.await_commit();
+}
