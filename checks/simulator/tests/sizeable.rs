@@ -116,6 +116,13 @@ fn the_faults_of_the_other_ranges_break_no_promise_in_clusters_that_go_round() {
     require_several_times(&summary, &GOING_ROUND);
 }
 
+#[test]
+fn bounded_counters_keep_every_promise_beside_members_that_lag() {
+    let seeds = [SIZEABLE_SEEDS, LAGGING_SEEDS].into_iter().flat_map(|it| it.take(20));
+    let summary = require_all_pass(seeds.map(|seed| Script::draw(seed).bounded()));
+    require_several_times(&summary, &["move: refused for want of room", "logged: a batch is backed"]);
+}
+
 fn among_nine(seed: u64, faults: &[String]) -> Script {
     let mut script: Script =
         include_str!("going-round.ron").replace("FAULTS", &faults.concat()).parse().unwrap();
@@ -258,6 +265,9 @@ mod without {
         e7_the_copies_become_log: E7 shows TOO_FEW_COPIES in lagging,
         e8_three_witnesses_store_a_cut: E8 shows A_CUT_IS_ON_TOO_FEW in lagging,
         e9_three_witnesses_vouch_for_a_read: E9 shows WRONG_ANSWER in two_witnesses_are_cut_off,
+        e10_a_lock_is_two_words: E10 shows "has won too few words" in lagging,
+        e11_the_newer_copy_counts: E11 shows WRONG_ANSWER in lagging,
+        e12_a_batch_names_its_words: E12 shows "names a word that it has not won" in lagging,
         e14_laggards_alone_are_not_salvaged: E14 shows "a salvage has gone on" in laggards_are_left,
     }
 }

@@ -7,6 +7,7 @@ use crate::stage::ProcessId;
 use crate::world::World;
 use farline_protocol::Time;
 use farline_protocol::map::{COPIES, Map};
+use farline_protocol::model::bounded::{Refusals, Ruling};
 use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, NodeId, WriterId};
 use farline_protocol::model::metadata::{Cut, Metadata};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,11 +39,17 @@ pub struct Cuts {
     pub made: Vec<Made>,
     /// What each epoch's cuts add up to, which shows where a writer's batches in the next begin.
     sums: BTreeMap<Epoch, Metadata>,
+    /// What the arbiter has refused of each batch.
+    refusals: BTreeMap<BatchId, Refusals>,
     /// The last that any member has been seen to apply.
     applied: (Epoch, CutNumber),
 }
 
 impl Cuts {
+    pub fn refusals(&self, batch: BatchId) -> Refusals {
+        self.refusals.get(&batch).cloned().unwrap_or_default()
+    }
+
     fn note(&mut self, at: Time, epoch: Epoch, applied: &Metadata, cut: &Cut) {
         let sum = self.sums.entry(epoch).or_insert_with(|| applied.clone());
         if cut.number == sum.cut.next() {
@@ -52,6 +59,9 @@ impl Cuts {
                 numbers.map(|number| (advance.writer_id, *writer, BatchNumber(number)))
             });
             self.made.push(Made { at, epoch, cut: cut.clone(), batches: batches.collect() });
+            for Ruling { writer_id, batch, refusals, .. } in &cut.rulings {
+                self.refusals.insert((*writer_id, sum.sessions[writer_id].0, *batch), refusals.clone());
+            }
             sum.take(cut);
         }
     }

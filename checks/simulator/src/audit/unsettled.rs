@@ -210,7 +210,7 @@ impl World {
 
     fn is_posted(&self, host: &Host, batch: BatchId, addition: Addition) -> bool {
         self.gives(host, addition, |node, place, slot| {
-            node.post(batch).iter().for_each(|it| it.replay(place, slot))
+            node.post(batch).iter().for_each(|it| it.replay(place, &self.cuts.refusals(batch), slot))
         })
     }
 
@@ -220,7 +220,9 @@ impl World {
         let holders = map.placement(addition.place.shard()).holders.iter().map(|it| &map.members[it.index()]);
         let is_backed = |holder: &&Member| {
             self.gives(partner, addition, |node, place, slot| {
-                node.copy_of_post(batch, holder.id).iter().for_each(|it| it.replay(place, slot))
+                node.copy_of_post(batch, holder.id)
+                    .iter()
+                    .for_each(|it| it.replay(place, &self.cuts.refusals(batch), slot))
             })
         };
         holders.filter(is_backed).map(|holder| machine_of(holder.address)).collect()

@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::map::Base;
+use crate::model::bounded::Refusals;
 use crate::model::ids::{BatchNumber, Incarnation, NodeId, TableId, WriterId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::model::rescued::Rescued;
@@ -23,11 +24,14 @@ impl Post {
         freed
     }
 
-    /// Applies to `slot` its edits of `place`.
-    pub fn replay(&self, place: Place, slot: &mut [u64]) {
+    /// Applies to `slot` its edits of `place`, but for those that the `refusals` of its batch's ruling void.
+    pub fn replay(&self, place: Place, refusals: &Refusals, slot: &mut [u64]) {
         let bytes = &self.0;
         for group in groups(bytes, 0..bytes.len()).filter(|it| it.has_edits() && it.table == place.table) {
-            for entry in group.entries(bytes).filter(|entry| entry.offset == place.offset) {
+            for entry in group
+                .entries(bytes)
+                .filter(|&entry| entry.offset == place.offset && !refusals.has(group.guard(bytes, entry)))
+            {
                 apply(group.pattern(bytes).edits(place.record_words()), bytes, entry.operands, slot);
             }
         }

@@ -145,5 +145,5 @@ fn no_writer_is_evicted_for_the_words_that_laggards_have_yet_to_free() {
     assert_eq!(record.outcome_within(OTHER, 1), Some(Outcome::Committed));
     record.story.rig.release();
     assert_ends_with(&mut record, 2);
-    assert_eq!(record.story.rig.client.counters().evictions, 0);
+    assert_eq!(record.story.rig.activity(sequencer).totals.evictions.iter().sum::<u64>(), 0);
 }
