@@ -17,6 +17,14 @@ salvage    ok                 F=3
 epochs     ok                 BEHIND
 epochs     bad_lost_update    BEHIND WITHOUT_BEHIND_IS_OUT IGNORE_IMAGES
 
+# Several cuts are open.
+witnesses  ok                 OVERLAP ONE_SWAP CUTS=3
+witnesses  bad_witness        OVERLAP ONE_SWAP CUTS=3 WITNESS=4    # three at once
+witnesses  bad_undone         OVERLAP ONE_SWAP WITHOUT_E8
+salvage    ok                 OVERLAP
+epochs     ok                 OVERLAP ONE_SWAP
+epochs     ok                 OVERLAP ONE_SWAP CUTS=3 MAPS=1
+
 # Three witnesses and five, in any order.
 crossing   ok
 crossing   bad_stale_read     WITHOUT_OWN_SEAL_DOWN

@@ -93,7 +93,12 @@ inline make(by)
 #else
 #define MAY_CUT !is_sealed
 #endif
-#define cut(by) d_step { MAY_CUT && dead == 0 && made < CUTS && closed == made && SET_OF(IS_LEVEL) == EVERYONE && \
+#ifdef OVERLAP                  /* R5: where members may lag, a cut need not wait for the last to close */
+#define IS_TURN (closed == made || !is_small)
+#else
+#define IS_TURN (closed == made)
+#endif
+#define cut(by) d_step { MAY_CUT && dead == 0 && made < CUTS && IS_TURN && SET_OF(IS_LEVEL) == EVERYONE && \
     (by & ~members) == 0 && (by & left) == 0 && (by == 0 || !is_small) && (by == 0 || partners == 0 || partners == by) && (staged & members) == 0 -> make(by) }
 
 #define HAS_ENTRIES(n, k) (!IN(k, backed) || IN(n, SPARES) || (partners & ~dead & ~left) != 0)

@@ -83,10 +83,16 @@ inline salvage()
 #define store(n) d_step { got[n] < got[0] -> got[n]++ }
 #define apply(n) d_step { applied[n] < got[n] && IS_COMMITTED(applied[n] + 1) -> applied[n]++ }
 
+#ifdef OVERLAP                  /* R5: the next cut is made once the last has been committed */
+#define MAY_CUT IS_COMMITTED(got[0])
+#else
+#define MAY_CUT (got[0] == closed)
+#endif
+
 active proctype world()
 {
 end: do
-    :: d_step { got[0] == closed && closed < CUTS -> got[0]++ }
+    :: d_step { MAY_CUT && got[0] < CUTS -> got[0]++ }
     ANY_NODE(store)
     ANY_NODE(apply)
     :: d_step { HAS_OPEN(0) && COUNT(SET_OF(HAS_OPEN)) >= NODES - F && (SET_OF(HAS_OPEN) & SHARD(1)) != 0 -> closed++ }

@@ -163,13 +163,20 @@ inline find_last(c)
         witness(2, c == 2 && phase[1] == APPLYING && last[1] < began && applied == began); \
         witness(3, IS_UNSEALED(0) && got[0] > began) }
 
+#define COMMITTED (COUNT(answered) >= TO_COMMIT || got[0] == 0 -> got[0] : got[0] - 1)
+#ifdef OVERLAP                  /* R5: the next cut is made once the last has been committed */
+#define MAY_CUT (COMMITTED == got[0])
+#else
+#define MAY_CUT (closed == got[0])
+#endif
+
 active proctype world()
 {
 end: do
-    :: d_step { IS_UNSEALED(0) && got[0] == closed && got[0] < CUTS -> got[0]++; answered = 1; monitor() }
+    :: d_step { IS_UNSEALED(0) && MAY_CUT && got[0] < CUTS -> got[0]++; answered = 1; monitor(); witness(4, got[0] == closed + 3) }
     :: EACH(store, 0)
-    :: d_step { COUNT(answered) >= TO_COMMIT && applied < got[0] -> applied = got[0]; monitor() }
-    :: d_step { IS_UNSEALED(0) && COUNT(answered) >= TO_COMMIT && applied >= got[0] && closed < got[0] -> closed++; monitor() }
+    :: d_step { applied < COMMITTED -> applied++; monitor() }
+    :: d_step { IS_UNSEALED(0) && closed < COMMITTED && closed < applied -> closed++; monitor() }
     :: d_step { proposed < RIVALS && began == NONE -> proposed++ }
     :: steps(1) :: steps(2) :: steps(3)
     od

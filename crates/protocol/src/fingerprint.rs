@@ -233,7 +233,6 @@ fn layouts() -> Vec<String> {
         control::ready(writer_id),
         control::acknowledgement(writer_id),
         control::stages(writer_id),
-        control::expected_wait(writer_id),
         forwarding::NOTED.0.into(),
         control::evicted(Incarnation(20_000)),
         crate::model::limits::BATCHES_IN_FLIGHT as u64,
@@ -301,6 +300,7 @@ fn layouts() -> Vec<String> {
     let heartbeat = Heartbeat {
         unreported: 2,
         unedited: 1,
+        listens_at: Some(MemberIndex(3)),
         reading: crate::Time::from_secs(9),
         backdating: crate::Time::from_millis(300),
         ready_bytes: 1 << 20,

@@ -107,6 +107,8 @@ pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 pub const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
 /// When an operation takes longer than this, the map may have changed.
 pub const VIEW_STALE_AFTER: Duration = Duration::from_millis(250);
+/// A member that has no news for a writer says so after this long, which is before the link would seem to have stalled.
+pub const LISTENING_HOLD: Duration = Duration::from_millis(200);
 /// While the map of a large cluster changes, a node keeps a request for the view for up to so long.
 pub const DESCRIPTION_HOLD: Duration = Duration::from_millis(200);
 /// An order must be put in a cut within this time of its ticket, so that of a stopped client is in time too.

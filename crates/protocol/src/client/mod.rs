@@ -529,7 +529,7 @@ impl ClientEngine {
         }
         self.writer.reservations.drop_due();
         self.writer.count_stages(&mut self.census);
-        let is_waiting = has_work && shared.done.is_empty() && !self.writer.expects_its_turn(now);
+        let is_waiting = has_work && shared.done.is_empty();
         self.rpcs.crowd.as_mut().map_or(shared.wake, |crowd| crowd.put_off(shared.wake, is_waiting, now))
     }
 

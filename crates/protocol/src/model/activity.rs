@@ -180,6 +180,7 @@ impl Waits {
 
 /// The rest of a ready line's last word is the heartbeat's.
 const MICROSECONDS_MAX: u64 = (1 << 32) - 1;
+const CONFLICTS_MAX: u64 = (1 << 48) - 1;
 
 /// What a writer says of itself in the second half of its ready line. The counts are of one incarnation.
 #[derive(Clone, Copy, Debug, Default)]
@@ -198,7 +199,7 @@ impl Statistics {
         writer: Incarnation,
         ready: BatchNumber,
         outcomes_taken: u64,
-        (heartbeat, beside): (u64, u32),
+        (heartbeat, beside, member): (u64, u32, u16),
     ) -> [u64; 8] {
         let Statistics { committed, refused, lock_conflicts, commit_microseconds } = self;
         [
@@ -208,12 +209,13 @@ impl Statistics {
             heartbeat,
             committed,
             refused,
-            lock_conflicts,
+            u64::from(member) << 48 | lock_conflicts.min(CONFLICTS_MAX),
             u64::from(beside) << 32 | commit_microseconds.min(MICROSECONDS_MAX),
         ]
     }
 
     pub fn from_line([.., committed, refused, lock_conflicts, last]: [u64; 8]) -> Statistics {
+        let lock_conflicts = lock_conflicts & CONFLICTS_MAX;
         Statistics { committed, refused, lock_conflicts, commit_microseconds: last & MICROSECONDS_MAX }
     }
 }

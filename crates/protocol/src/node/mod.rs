@@ -1,11 +1,12 @@
 //! A node's side of the protocol.
 //!
 //! Its agent serves readers and writers without it. The node's own work is the commit loop (`replica`, with the
-//! `applier` and the tables in `store`), bringing copies up to date (`recovery`), and keeping the map true
+//! `applier`, the tables in `store`, and the writers' `acknowledgements`), bringing copies up to date (`recovery`), and keeping the map true
 //! (`detector`, `reconfig`). One node also makes the cuts (`sequencer`) and runs the updates on hot records
 //! (`combiner`). In a large cluster each node also speaks for the clients on its machine (`bundles`, `waiting_clients`).
 //! `durability` finds how far the members' disks have come.
 
+mod acknowledgements;
 mod applier;
 mod arbiter;
 mod branch;
@@ -425,6 +426,8 @@ impl Node {
                     (rpc, cut, &members),
                 ));
             }
+            Request::Listen(listener) => return Ok(replica.listen(shared, rpc, listener)),
+            Request::Closed(map, cut) => replica.learn_closed(map, cut),
             Request::Copies(question) => replica.give_copies(&question),
             Request::Preview(cut) => replica.preview(cut),
             Request::AddressSpace(bytes) => replica.try_address_space(shared, bytes),

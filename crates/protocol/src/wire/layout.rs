@@ -207,18 +207,13 @@ pub mod control {
         RECIPIENTS + (8 * words * (writer_id.index() * PLACES + batch.index() % PLACES)) as u64
     }
 
-    /// For a writer: its last batch in a cut that this node knows to have closed, the last change up to that
-    /// cut (P15), and on the sequencer the outcomes issued to it.
+    /// On the sequencer, for a writer: its last batch in a cut that has closed, the last change up to that cut (P15), and
+    /// the outcomes issued to it.
     pub fn acknowledgement(writer_id: WriterId) -> u64 {
         ACKNOWLEDGEMENTS + LINE_BYTES * u64::from(writer_id.0)
     }
 
-    /// On the sequencer, behind that: in how many microseconds a writer that awaits a turn may expect it.
-    pub fn expected_wait(writer_id: WriterId) -> u64 {
-        acknowledgement(writer_id) + 24
-    }
-
-    /// For a writer, where members may lag: its last batch in a cut that this node knows to have settled.
+    /// In the same line: its last batch in a cut that has settled.
     pub fn settled(writer_id: WriterId) -> u64 {
         acknowledgement(writer_id) + 32
     }

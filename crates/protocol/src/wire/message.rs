@@ -1,4 +1,4 @@
-//! The calls that a node answers. A client makes none for an ordinary read, or for a commit once it is seated.
+//! The calls that a node answers. A client makes none for an ordinary read. For a commit it needs none once it is seated, and only listens for the news.
 
 use crate::map::{COPIES, Difference, Floors, Inventory, Losses, Map, Member, Opened, Position, Predecessor};
 use crate::model::activity::Activity;
@@ -19,6 +19,7 @@ use crate::wire::comeback::{Attendance, Order, Prospect, Summons};
 use crate::wire::disks::{Synced, Tidings};
 use crate::wire::fetching::{CopyQuestion, FetchedPost};
 use crate::wire::imaging::{Batches, ImageQuestion};
+use crate::wire::listening::{Acknowledgement, Listener};
 use crate::wire::log::{Image, LogRequest, LogResponse};
 use crate::wire::passing::Call;
 use crate::wire::remnants::{BatchName, Changes, Remnants};
@@ -215,6 +216,10 @@ pub enum Request {
     Summons(Box<Summons>),
     /// From an operator: how the cluster stands with coming back from its disks, after taking any order.
     Recover(Option<Order>),
+    /// From a writer to any active member: respond when a closed cut has more of its own, or after a while.
+    Listen(Listener),
+    /// From the sequencer of this cluster and epoch, if no further cut is about to say so: this one has closed.
+    Closed((u64, Epoch), CutNumber),
 }
 
 impl From<Call> for Request {
@@ -435,6 +440,8 @@ pub enum Response {
     Applied(Vec<MemberIndex>),
     /// This cut has closed.
     Closed(CutNumber),
+    /// What a writer has listened for.
+    Acknowledged(Acknowledgement),
     /// The cut is not durable yet, since this is so.
     NotDurable(String),
     /// The node's cluster, and the last cut that it has kept of the history that was asked about, if it knows of any.
@@ -512,11 +519,13 @@ pub struct CutMessage {
     pub epoch: Epoch,
     /// The cut.
     pub cut: Cut,
+    /// R5: some cut that has closed.
+    pub closed: CutNumber,
 }
 
 impl CutMessage {
-    pub(crate) fn new(map: &Map, cut: Cut) -> CutMessage {
-        CutMessage { cluster: map.cluster, epoch: map.epoch, cut }
+    pub(crate) fn new(map: &Map, cut: Cut, closed: CutNumber) -> CutMessage {
+        CutMessage { cluster: map.cluster, epoch: map.epoch, cut, closed }
     }
 }
 

@@ -6,6 +6,7 @@ pub mod disks;
 pub mod fetching;
 pub mod forwarding;
 pub mod layout;
+pub mod listening;
 pub mod log;
 pub mod message;
 pub(crate) mod occupancy;

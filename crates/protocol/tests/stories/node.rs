@@ -11,6 +11,7 @@ use farline_protocol::wire::layout::{
     self, CONTROL, FURTHER_PLACES, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES, Row,
     control,
 };
+use farline_protocol::wire::listening::Listener;
 use farline_protocol::wire::message::{self, Command, CutMessage, Request, Response};
 use farline_verbs::{Memory, Outbox, Tag};
 use std::sync::Arc;
@@ -125,7 +126,12 @@ impl Newcomer {
     }
 
     fn offer_cut(&mut self, cut: Cut, epoch: Epoch, cluster: u64) {
-        self.rpc(&message::encode(&Request::Apply(CutMessage { cluster, epoch, cut })));
+        self.rpc(&message::encode(&Request::Apply(CutMessage {
+            cluster,
+            epoch,
+            closed: CutNumber(cut.number.0 - 1),
+            cut,
+        })));
     }
 
     /// What it has answered since the last look.
@@ -236,31 +242,47 @@ fn a_node_applies_only_the_next_cut_of_the_epoch_that_it_serves() {
     assert_eq!([&first.cuts, &again.cuts], [&[cut(next)]; 2]);
 }
 
-#[test]
-fn a_node_gives_an_acknowledgement_only_when_the_next_cut_comes_and_never_to_the_writer_ids_next_holder() {
+fn acknowledge_only_closed_cuts_and_never_to_the_writer_ids_next_holder() {
     let (mut newcomer, old, new) = (Newcomer::start(), map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2));
     newcomer.change_map(&old, &new);
     let (writer_id, mut number) = (WriterId(1), BEGAN);
-    let control = Arc::clone(newcomer.memory.registry().region(CONTROL).expect("it has settled"));
-    let mut acknowledgement_after = |batch: Option<u64>, events| {
+    // What the node then tells these two writers at once, if they know of no batch.
+    let mut acknowledged_after = |batch: Option<u64>, events| {
         number = number.next();
         let advance = batch.map(|batch| Advance { writer_id, batch: BatchNumber(batch), outcomes_taken: 0 });
-        newcomer.offer_cut(
-            Cut { number, advances: Vec::from_iter(advance), events, ..Cut::default() },
-            new.epoch,
-            CLUSTER,
-        );
+        let cut = Cut { number, advances: Vec::from_iter(advance), events, ..Cut::default() };
+        newcomer.offer_cut(cut, new.epoch, CLUSTER);
+        newcomer.drive();
         assert_eq!(newcomer.serves(&new), Some(number));
-        control.load(control::acknowledgement(writer_id))
+        [1, 2].map(Incarnation).map(|incarnation| {
+            let listener = Listener {
+                map: (CLUSTER, new.epoch),
+                incarnation,
+                closed: BatchNumber(0),
+                outcomes_taken: 0,
+            };
+            newcomer.responses();
+            newcomer.rpc(&message::encode(&Request::Listen(listener)));
+            match newcomer.responses().pop() {
+                Some(Response::Acknowledged(news)) => news.closed.0,
+                _ => 0,
+            }
+        })
     };
-    assert_eq!(acknowledgement_after(None, vec![Event::Join(writer_id, Incarnation(1))]), 0);
-    assert_eq!(acknowledgement_after(Some(1), Vec::new()), 0);
-    assert_eq!(acknowledgement_after(Some(3), Vec::new()), 1);
-    assert_eq!(
-        acknowledgement_after(Some(4), vec![Event::Evict(writer_id), Event::Join(writer_id, Incarnation(2))]),
-        0
-    );
-    assert_eq!(acknowledgement_after(None, Vec::new()), 0);
+    assert_eq!(acknowledged_after(None, vec![Event::Join(writer_id, Incarnation(1))]), [0, 0]);
+    assert_eq!(acknowledged_after(Some(1), Vec::new()), [0, 0]);
+    assert_eq!(acknowledged_after(Some(3), Vec::new()), [1, 0]);
+    let events = vec![Event::Evict(writer_id), Event::Join(writer_id, Incarnation(2))];
+    assert_eq!(acknowledged_after(Some(4), events), [3, 0]);
+    assert_eq!(acknowledged_after(None, Vec::new()), [0, 0]);
+}
+
+#[test]
+fn a_node_acknowledges_only_the_cuts_that_it_knows_to_have_closed_and_never_to_the_writer_ids_next_holder() {
+    let story = acknowledge_only_closed_cuts_and_never_to_the_writer_ids_next_holder;
+    story();
+    #[cfg(feature = "sabotage")]
+    assert!(std::panic::catch_unwind(|| farline_verbs::rules::Rule::R5.without(story)).is_err());
 }
 
 #[test]

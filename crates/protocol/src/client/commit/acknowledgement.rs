@@ -1,13 +1,13 @@
-//! A writer's exchange with the sequencer, all of it one-sided: it WRITEs its ready line, and READs
-//! its acknowledgement and the combiner's outcomes.
+//! A writer's exchange with the sequencer: it WRITEs its ready line, and is told of its cuts and of the combiner's outcomes.
 //!
-//! A node on the writer's own machine has the acknowledgement too, once the next cut has reached it. A poll there
-//! needs no network and waits for no sweep of the relay, so under load it is the first to bring the news.
+//! It *listens* for those at one member, which answers as soon as there is news. That is the sequencer if there are few writers,
+//! and otherwise the node on its own machine, which hears with each cut how far the others have closed. If its member says nothing
+//! for long, the writer also polls the sequencer's memory.
 
 use super::batch::Batch;
 use super::policy::{
-    LOCAL_FIRSTS_TO_RELY_ON, LOCAL_POLLS_PER_WAIT, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT, STAGES_INTERVAL,
-    USUAL_WAITS_RELYING, WAITS_PER_CONTEST,
+    FEW_WRITERS_MAX, LISTENING_PATIENCE_MIN, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT, REMOTE_LISTENERS_MAX,
+    STAGES_INTERVAL, USUAL_WAITS_LISTENING,
 };
 use super::pulse::{Pulse, Way};
 use super::queues::Queues;
@@ -16,28 +16,29 @@ use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::model::activity::Statistics;
 use crate::model::bounded::TAKEN_RULING_BYTES_MAX;
-use crate::model::ids::{BatchNumber, CutNumber, WriterId};
+use crate::model::ids::{BatchNumber, CutNumber, MemberIndex, WriterId};
 use crate::model::limits::FORWARDED_MAX;
 use crate::model::session_outcome::RequestOutcome;
 use crate::model::stages::StageTimes;
-use crate::timing::{IDLE_SESSION, RETRY_INTERVAL_MAX, VIEW_STALE_AFTER, retry_interval};
+use crate::timing::{IDLE_SESSION, LISTENING_HOLD, RETRY_INTERVAL_MAX, VIEW_STALE_AFTER, retry_interval};
 use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, CONTROL, OUTCOMES, control};
+use crate::wire::listening::{Acknowledgement, Listener};
+use crate::wire::message::{self, Request, Response};
 use crate::wire::occupancy::Occupancy;
 use crate::wire::scope::Scope;
 use crate::wire::tags;
 use farline_verbs::sizes::GRID_MIN;
-use farline_verbs::{Key, Outbox, Peer, WorkRequest};
+use farline_verbs::{Fault, Key, Outbox, Peer};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The part of a tag, for the five kinds of request.
+/// The part of a tag, for the four kinds of request.
 const TELL: usize = 0;
 const POLL: usize = 1;
-const POLL_LOCAL: usize = 2;
+const LISTEN: usize = 2;
 const TELL_BY_DETOUR: usize = 3;
-const POLL_FOR_TURN: usize = 4;
 
 /// What the writer has in hand.
 pub struct Work<'a, F> {
@@ -45,8 +46,6 @@ pub struct Work<'a, F> {
     pub is_under_way: bool,
     /// Whether it waits for outcomes.
     pub is_forwarded: bool,
-    /// Whether it waits for a turn, and for nothing else.
-    pub only_awaits_turn: bool,
     /// Whether its next batch waits for an earlier one to settle.
     pub awaits_settling: bool,
     /// Finds when it first stopped with any of the updates that the sequencer may take or has, if it did.
@@ -85,14 +84,12 @@ pub struct Acknowledgements {
     pub pulse: Pulse,
     /// R13: what the last response to a ready line brought, by the sequencer's clock.
     pub readable_until: Option<Time>,
-    polling: bool,
+    /// While a poll is under way, how many outcomes it had when that left.
+    polling: Option<u64>,
     next_poll: Time,
-    /// Whether that follows from when the sequencer expects its turn to come.
-    is_forecast: bool,
-    polling_locally: bool,
-    polled_locally: Time,
-    /// How often in a row the local node has been first with the news.
-    local_firsts: u64,
+    is_listening: bool,
+    /// Until then it only polls, since its member has failed it.
+    deaf_until: Time,
     /// Since when it has been waiting without news.
     waiting_since: Time,
     /// How long it usually does.
@@ -127,33 +124,30 @@ impl Acknowledgements {
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, part: usize, mut words: &[u64], queues: &mut Queues) {
-        if let (POLL | POLL_FOR_TURN | POLL_LOCAL, [settled, rest @ ..], true) = (part, words, self.may_lag) {
-            self.occupancy.settle(BatchNumber(*settled));
-            words = rest;
-        }
-        if let (POLL | POLL_FOR_TURN | POLL_LOCAL, &[_, last_change, ..]) = (part, words) {
-            shared.see(CutNumber(last_change));
+        let mut settled = BatchNumber(0);
+        if let (POLL, [first, rest @ ..], true) = (part, words, self.may_lag) {
+            (settled, words) = (BatchNumber(*first), rest);
         }
         match (part, words) {
-            (POLL, [closed, _, issued, outcomes @ ..]) => {
-                self.take_poll(shared, queues, *closed, *issued, outcomes)
+            (POLL, &[closed, last_change, outcomes_issued, ref outcomes @ ..]) => {
+                let news = Acknowledgement {
+                    closed: BatchNumber(closed),
+                    settled,
+                    last_change: CutNumber(last_change),
+                    outcomes_issued,
+                    first_outcome: self.polling.take().unwrap_or(u64::MAX),
+                    outcomes: outcomes.to_vec(),
+                };
+                self.learn(shared, queues, &news);
+                self.plan_poll(shared.now);
             }
-            (POLL_FOR_TURN, [closed, _, issued, expected_wait_us, outcomes @ ..]) => {
-                // The length of a queue says nothing of how long the commits after it will take.
-                let usual_wait = self.usual_wait;
-                self.take_poll(shared, queues, *closed, *issued, outcomes);
-                self.usual_wait = usual_wait;
-                self.is_forecast = *expected_wait_us > 0 && self.outcomes_issued == self.outcomes_taken;
-                if self.is_forecast {
-                    let pause = Duration::from_micros(expected_wait_us / 2).min(RETRY_INTERVAL_MAX);
-                    self.next_poll = if pause < PAUSE_MIN { shared.now } else { shared.now + pause };
+            (LISTEN, _) => match message::decode(words) {
+                Ok(Response::Acknowledged(news)) => {
+                    self.is_listening = false;
+                    self.learn(shared, queues, &news);
                 }
-            }
-            (POLL_LOCAL, &[closed, _]) => {
-                self.local_firsts += u64::from(closed > self.closed.0);
-                self.learn(shared.now, BatchNumber(closed), self.outcomes_issued);
-                self.polling_locally = false;
-            }
+                _ => self.ask_again(shared, LISTEN),
+            },
             (TELL | TELL_BY_DETOUR, &[clock_ms, writers, readable_until]) => {
                 self.pulse.learn(shared.now, clock_ms, writers);
                 self.readable_until = control::readable_until(readable_until);
@@ -162,60 +156,42 @@ impl Acknowledgements {
         }
     }
 
-    fn take_poll(
-        &mut self,
-        shared: &mut Shared,
-        queues: &mut Queues,
-        closed: u64,
-        issued: u64,
-        outcomes: &[u64],
-    ) {
-        outcomes.iter().for_each(|&word| queues.take_outcome(shared, RequestOutcome::from_word(word)));
-        self.outcomes_taken += outcomes.len() as u64;
-        self.local_firsts = if closed > self.closed.0 { 0 } else { self.local_firsts };
-        self.learn(shared.now, BatchNumber(closed), issued);
-        self.polling = false;
-        self.plan_poll(shared.now);
-    }
-
-    /// Whether the sequencer has lately said when its turn will come.
-    pub fn has_forecast(&self, now: Time) -> bool {
-        self.is_forecast && now < self.next_poll + RETRY_INTERVAL_MAX
-    }
-
     /// Either source may be behind the other.
-    fn learn(&mut self, now: Time, closed: BatchNumber, outcomes_issued: u64) {
-        if closed > self.closed || outcomes_issued > self.outcomes_issued {
-            self.usual_wait = (7 * self.usual_wait
-                + now.saturating_sub(self.waiting_since).min(8 * RETRY_INTERVAL_MAX))
-                / 8;
-            self.waiting_since = now;
+    fn learn(&mut self, shared: &mut Shared, queues: &mut Queues, news: &Acknowledgement) {
+        if news.closed > self.closed || news.outcomes_issued > self.outcomes_issued {
+            let wait = shared.now.saturating_sub(self.waiting_since).min(8 * RETRY_INTERVAL_MAX);
+            (self.usual_wait, self.waiting_since) = ((7 * self.usual_wait + wait) / 8, shared.now);
         }
-        self.closed = self.closed.max(closed);
-        if !self.may_lag {
-            self.occupancy.settle(closed);
+        shared.see(news.last_change);
+        self.closed = self.closed.max(news.closed);
+        self.occupancy.settle(if self.may_lag { news.settled } else { news.closed });
+        self.outcomes_issued = self.outcomes_issued.max(news.outcomes_issued);
+        let known = self.outcomes_taken.checked_sub(news.first_outcome);
+        for &word in known.and_then(|known| news.outcomes.get(known as usize..)).unwrap_or_default() {
+            queues.take_outcome(shared, RequestOutcome::from_word(word));
+            self.outcomes_taken += 1;
         }
-        self.outcomes_issued = outcomes_issued;
     }
 
-    /// A request's link has broken. Any kind can be sent twice, which costs far less than joining again.
+    /// Whether the session can go on after a request has failed. A call has no key, so its failure says nothing of that.
+    pub fn outlasts(part: usize, fault: &Fault) -> bool {
+        part == LISTEN || matches!(fault, Fault::Broken(_))
+    }
+
+    /// Any kind of request can be sent twice, which costs far less than joining again.
     pub fn ask_again(&mut self, shared: &Shared, part: usize) {
         let later = shared.now + PAUSE_MAX;
         match part {
-            POLL | POLL_FOR_TURN => (self.polling, self.next_poll) = (false, later),
-            POLL_LOCAL => (self.polling_locally, self.polled_locally) = (false, later),
+            POLL => (self.polling, self.next_poll) = (None, later),
+            LISTEN => (self.is_listening, self.deaf_until) = (false, shared.now + LISTENING_HOLD),
             _ => self.pulse.next = self.pulse.next.min(later),
         }
     }
 
-    fn pause(&self, now: Time, polls_per_wait: u32) -> Duration {
-        let wait = self.usual_wait.max(now.saturating_sub(self.waiting_since));
-        retry_interval(wait, (wait / polls_per_wait).min(PAUSE_MAX))
-    }
-
     /// Polling more often than a few times for each cut would only load the sequencer's agent.
     fn plan_poll(&mut self, now: Time) {
-        let pause = self.pause(now, POLLS_PER_WAIT);
+        let wait = self.usual_wait.max(now.saturating_sub(self.waiting_since));
+        let pause = retry_interval(wait, (wait / POLLS_PER_WAIT).min(PAUSE_MAX));
         self.next_poll =
             if pause < PAUSE_MIN || self.outcomes_issued > self.outcomes_taken { now } else { now + pause };
     }
@@ -229,14 +205,10 @@ impl Acknowledgements {
         session: Session,
         work: Work<impl FnOnce() -> Option<Time>>,
     ) -> Option<CommitStep> {
-        let Work { batches, is_under_way, is_forwarded, only_awaits_turn, awaits_settling, first_stop } =
-            work;
+        let Work { batches, is_under_way, is_forwarded, awaits_settling, first_stop } = work;
         let (key, now) = (view.map().writer_key(session.incarnation), shared.now);
         self.may_lag = view.lagging_max > 0;
         self.pulse.date_reading(now);
-        if !only_awaits_turn && std::mem::take(&mut self.is_forecast) {
-            self.plan_poll(now);
-        }
         assert!(self.told_ready <= self.ready, "the last ready batch never goes back");
         let newly_ready = self.ready > self.told_ready;
         if newly_ready && self.told_ready == self.closed && !is_forwarded {
@@ -255,17 +227,15 @@ impl Acknowledgements {
             self.tell(shared, view, outbox, key, (session, batches), first_stop());
         }
         if newly_ready {
-            shared.wake = shared.wake.min(self.next_poll.max(now));
+            shared.wake = if self.is_listening { shared.wake } else { now };
             return Some(CommitStep::Ready);
         }
-        let is_waiting = self.ready > self.closed;
-        if let Some(local_node) = view.local_node.filter(|_| is_waiting) {
-            self.poll_locally(shared, local_node, outbox, key, session.writer_id);
+        let is_waiting = self.ready > self.closed || is_forwarded;
+        let is_told = is_waiting && self.listen(shared, view, outbox, session);
+        if awaits_settling || (is_waiting && !is_told) {
+            self.poll(shared, view.sequencer(), outbox, key, session.writer_id);
         }
-        if is_forwarded || awaits_settling || (is_waiting && !self.relies_on_local_node(shared)) {
-            self.poll(shared, view.sequencer(), outbox, key, session.writer_id, only_awaits_turn);
-        }
-        let has_begun = (self.polling || self.polling_locally) && self.announced_wait < self.ready;
+        let has_begun = (self.polling.is_some() || self.is_listening) && self.announced_wait < self.ready;
         has_begun.then(|| {
             self.announced_wait = self.ready;
             CommitStep::Wait
@@ -298,6 +268,7 @@ impl Acknowledgements {
         let heartbeat = Heartbeat {
             unreported: self.ready.0.saturating_sub(self.reported.0) as u8,
             unedited: self.ready.0.saturating_sub(self.edited.0).try_into().unwrap_or(u8::MAX),
+            listens_at: self.listens_at(view),
             ..heartbeat
         };
         let line = self.statistics.ready_line(
@@ -327,10 +298,35 @@ impl Acknowledgements {
             .read(CONTROL, 1, [control::READABLE_UNTIL]);
     }
 
-    fn relies_on_local_node(&self, shared: &mut Shared) -> bool {
-        self.local_firsts >= LOCAL_FIRSTS_TO_RELY_ON
-            && !self.local_firsts.is_multiple_of(WAITS_PER_CONTEST)
-            && !shared.is_due(self.waiting_since + USUAL_WAITS_RELYING * self.usual_wait)
+    /// Where it listens, if anywhere. The sequencer has the news first, but each listener costs it two messages for a cut.
+    fn listens_at(&self, view: &View) -> Option<MemberIndex> {
+        let are_many = view.is_large || self.pulse.writers > FEW_WRITERS_MAX;
+        let has_room = self.pulse.writers <= REMOTE_LISTENERS_MAX && view.peers.len() < GRID_MIN;
+        view.local_member.filter(|_| are_many).or(has_room.then(|| view.map().sequencer()))
+    }
+
+    /// Leaves a call with its member, unless that has one. Returns whether it can still count on hearing from there.
+    fn listen(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, session: Session) -> bool {
+        let Some(member) = self.listens_at(view).filter(|_| shared.now >= self.deaf_until) else {
+            return false;
+        };
+        let is_sequencer = member == view.map().sequencer();
+        if !std::mem::replace(&mut self.is_listening, true) {
+            let listener = Listener {
+                map: (view.map().cluster, view.map().epoch),
+                incarnation: session.incarnation,
+                closed: self.closed,
+                outcomes_taken: self.outcomes_taken,
+            };
+            let peer = view.local_node.filter(|_| !is_sequencer).unwrap_or(view.sequencer());
+            let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, LISTEN);
+            outbox.rpc(peer, tag, &message::encode(&Request::Listen(listener)));
+        }
+        // The sequencer's memory has no other news than the sequencer, but a poll may take another way there.
+        let least = if is_sequencer { LISTENING_HOLD } else { LISTENING_PATIENCE_MIN };
+        !shared.is_due(
+            self.waiting_since + least.max(USUAL_WAITS_LISTENING * self.usual_wait).min(LISTENING_HOLD),
+        )
     }
 
     fn poll(
@@ -340,47 +336,21 @@ impl Acknowledgements {
         outbox: &mut Outbox,
         key: Key,
         writer_id: WriterId,
-        is_for_turn: bool,
     ) {
-        if self.polling || !shared.is_due(self.next_poll) {
+        if self.polling.is_some() || !shared.is_due(self.next_poll) {
             return;
         }
-        self.polling = true;
-        let (part, words) = if is_for_turn { (POLL_FOR_TURN, 4) } else { (POLL, 3) };
+        self.polling = Some(self.outcomes_taken);
         let mut request =
-            outbox.request(sequencer, key, tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, part));
-        self.ask_what_has_settled(&mut request, writer_id);
-        request.read(CONTROL, words, [control::acknowledgement(writer_id)]);
+            outbox.request(sequencer, key, tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL));
+        if self.may_lag {
+            request.read(CONTROL, 1, [control::settled(writer_id)]);
+        }
+        request.read(CONTROL, 3, [control::acknowledgement(writer_id)]);
         if self.outcomes_issued > self.outcomes_taken {
             let before_wrapping = FORWARDED_MAX - self.outcomes_taken as usize % FORWARDED_MAX;
             let count = before_wrapping.min((self.outcomes_issued - self.outcomes_taken) as usize);
             request.read(OUTCOMES, count, [layout::outcome_offset(writer_id, self.outcomes_taken)]);
-        }
-    }
-
-    /// Where cuts are quick, the sequencer is polled without a pause, and knows sooner.
-    fn poll_locally(
-        &mut self,
-        shared: &mut Shared,
-        local_node: Peer,
-        outbox: &mut Outbox,
-        key: Key,
-        writer_id: WriterId,
-    ) {
-        let pause = self.pause(shared.now, LOCAL_POLLS_PER_WAIT);
-        if !self.polling_locally && pause >= PAUSE_MIN && shared.is_due(self.polled_locally + pause) {
-            self.polling_locally = true;
-            self.polled_locally = shared.now;
-            let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL_LOCAL);
-            let mut request = outbox.request(local_node, key, tag);
-            self.ask_what_has_settled(&mut request, writer_id);
-            request.read(CONTROL, 2, [control::acknowledgement(writer_id)]);
-        }
-    }
-
-    fn ask_what_has_settled(&self, request: &mut WorkRequest, writer_id: WriterId) {
-        if self.may_lag {
-            request.read(CONTROL, 1, [control::settled(writer_id)]);
         }
     }
 }

@@ -1,14 +1,13 @@
 //! The end of a batch's way: it is declared ready, and reported when its cut has closed.
 
 use super::Writer;
-use super::acknowledgement::Work;
+use super::acknowledgement::{Acknowledgements, Work};
 use super::batch::Batch;
 use super::request::Sender;
 use crate::client::context::{Shared, View};
 use crate::client::lateness::Lateness;
 use crate::client::pauses::Pauses;
 use crate::model::bounded::Ruling;
-use crate::wire::forwarding::Errand;
 use crate::wire::inbox::Session;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox};
@@ -76,7 +75,9 @@ impl Writer {
                 self.acknowledgements.on_response(shared, part, words, &mut self.queues);
                 self.hidden_pauses.note_reading(self.acknowledgements.pulse.reading);
             }
-            Err(Fault::Broken(_)) => self.acknowledgements.ask_again(shared, part),
+            Err(fault) if Acknowledgements::outlasts(part, &fault) => {
+                self.acknowledgements.ask_again(shared, part)
+            }
             Err(_) => return false,
         }
         true
@@ -99,9 +100,6 @@ impl Writer {
             batches: &self.batches,
             is_under_way: !self.is_idle(),
             is_forwarded: !forwarded.is_empty(),
-            only_awaits_turn: forwarded.len() == 1
-                && self.updates() == 1
-                && forwarded.values().all(|update| update.terms.errand == Errand::AwaitTurn),
             awaits_settling: self.awaits_settling(),
             first_stop: || pauses.first_stop(now, || handovers.min()),
         };

@@ -177,11 +177,6 @@ impl Writer {
         }
     }
 
-    /// Whether it polls by the sequencer's forecast, which is seldom. The whole queue would wait for any further rest.
-    pub fn expects_its_turn(&self, now: Time) -> bool {
-        self.acknowledgements.has_forecast(now)
-    }
-
     pub fn parked_updates(&self) -> usize {
         self.queues.parked.updates()
     }

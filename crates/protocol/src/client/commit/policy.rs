@@ -89,13 +89,11 @@ pub const STAGES_INTERVAL: Duration = Duration::from_millis(250);
 /// polls cost little, and a timer and the sleep that it ends would be a large part of the wait.
 pub const PAUSE_MIN: Duration = Duration::from_micros(300);
 pub const PAUSE_MAX: Duration = Duration::from_millis(10);
-/// How many polls there are in a usual wait: at the sequencer, and at the local node.
+/// How many polls there are in a usual wait.
 pub const POLLS_PER_WAIT: u32 = 3;
-pub const LOCAL_POLLS_PER_WAIT: u32 = 10;
-/// When the local node has been first with the news so often in a row, cuts are following each other with no
-/// gap, and the sequencer is left alone. Only it knows of the last cut before a lull, so not for long.
-pub const LOCAL_FIRSTS_TO_RELY_ON: u64 = 4;
-pub const USUAL_WAITS_RELYING: u32 = 2;
-/// A local node with no rival is always first, even if it only hears of each cut from the idle one that
-/// follows, and that wait then becomes the usual one. So in one wait of this many, both are asked.
-pub const WAITS_PER_CONTEST: u64 = 8;
+/// So many writers all listen at the sequencer, and so many do if they have no node on their machines.
+pub const FEW_WRITERS_MAX: usize = 16;
+pub const REMOTE_LISTENERS_MAX: usize = 512;
+/// A writer polls too when it has heard nothing for so many usual waits, and at least for this long.
+pub const USUAL_WAITS_LISTENING: u32 = 3;
+pub const LISTENING_PATIENCE_MIN: Duration = Duration::from_millis(20);

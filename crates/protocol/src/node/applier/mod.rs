@@ -16,7 +16,7 @@ mod tail;
 use crate::map::Base;
 use crate::model::ids::{CutNumber, ShardId, WriterId};
 use crate::model::limits::LAGGING_CUTS_MAX;
-use crate::model::metadata::{Advance, Cut, Event, Metadata};
+use crate::model::metadata::{Cut, Event, Metadata};
 use crate::model::rescued::SlotId;
 use crate::model::slot::Ring;
 use crate::node::context::{Role, Settings, Shared, ThreadPool};
@@ -133,36 +133,9 @@ impl Applier {
         self.tail.unapplied.push_back(cut);
         if self.tail.unapplied.len() == 1 {
             self.preparation = Preparation::JustStored;
-            self.acknowledge_last_applied(role);
         }
-        while let Some(old) = self.tail.applied.pop_front_if(|old| old.number <= settled) {
-            if role.lagging_max > 0 {
-                self.tell_writers(role, &old, control::settled, 1);
-            }
-        }
+        while self.tail.applied.pop_front_if(|old| old.number <= settled).is_some() {}
         true
-    }
-
-    /// R5: a cut is made only when the last has closed, so to hold the next is news of that for the writers beside this node.
-    fn acknowledge_last_applied(&self, role: &Role) {
-        if let Some(closed) = self.tail.applied.back().filter(|_| !self.tail.unapplied.is_empty()) {
-            self.tell_writers(role, closed, control::acknowledgement, 2);
-        }
-    }
-
-    /// Writes each writer's last batch in a cut that has been applied here to its `word`, and with a `count` of two the last
-    /// change behind that. The sequencer does so itself, and sooner.
-    fn tell_writers(&self, role: &Role, cut: &Cut, word: fn(WriterId) -> u64, count: usize) {
-        if role.me == role.map.sequencer() {
-            return;
-        }
-        for &Advance { writer_id, batch, .. } in &cut.advances {
-            if let Some((_, session_outcome)) = self.metadata.sessions.get(&writer_id) {
-                // The writer id may have gone to another, who by D8 has no batch yet.
-                let words = [batch.min(session_outcome.last_batch).0, self.metadata.last_change.0];
-                self.control.write_words(word(writer_id), &words[..count]);
-            }
-        }
     }
 
     /// Lets [`step`](Self::step) apply the cuts up to this one, if that has been stored.
@@ -206,6 +179,11 @@ impl Applier {
 
     pub fn is_applying(&self) -> bool {
         self.tail.has_committed_cut()
+    }
+
+    /// Whether it has a cut to apply, and the last that it has gathered was large.
+    pub fn has_long_step(&self) -> bool {
+        self.is_applying() && self.gathered.bytes().len() >= SHARED_FROM_BYTES
     }
 
     /// Applies some more of the next committed cut, and returns whether that finished it. Going in steps keeps the
@@ -262,7 +240,6 @@ impl Applier {
                 self.tail.unapplied.clear();
             }
         }
-        self.acknowledge_last_applied(role);
         Ok(true)
     }
 

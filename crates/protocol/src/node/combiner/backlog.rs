@@ -76,7 +76,7 @@ impl Backlog {
         let Some(writer) = self.writers().find(|it| it.incarnation == incarnation) else { return };
         self.forwardings.retain(|forwarding| forwarding.writer != writer);
         self.withdraw(holdings, |update| update.writer == writer);
-        self.turns.end(writer, holdings, None);
+        self.turns.end(writer, holdings);
         self.owners.0.remove(&writer);
     }
 
@@ -149,7 +149,7 @@ impl Backlog {
 
     fn begin_turns(&mut self, batch: &mut Making, decided: &mut Decided) {
         let has_arbiter = batch.has_arbiter();
-        for mut asked in self.turns.take_due(&mut self.blocked, batch.holdings, has_arbiter, batch.now) {
+        for mut asked in self.turns.take_due(&mut self.blocked, batch.holdings, has_arbiter) {
             self.turns.begin(&mut asked, batch.now);
             let outcome = RequestOutcome { request_id: asked.request_id, answer: NOTED };
             decided.entry(asked.writer).or_default().push(outcome);
@@ -214,7 +214,7 @@ impl Backlog {
         let attempt = batch.attempt(steps, won, |place| self.turns.keep_from(writer, place));
         // As in L4, nobody keeps a turn while waiting for another's to end.
         if errand == Errand::UpdateInTurn && !matches!(attempt, Attempt::LacksLock | Attempt::AwaitsArbiter) {
-            self.turns.end(writer, batch.holdings, Some(batch.now));
+            self.turns.end(writer, batch.holdings);
         }
         attempt
     }
@@ -244,7 +244,7 @@ impl Backlog {
                 ended.extend((errand == Errand::LeaveTurn).then_some(request_id));
                 outcomes
                     .extend(ended.into_iter().map(|request_id| RequestOutcome { request_id, answer: NOTED }));
-                self.turns.end(writer, batch.holdings, Some(batch.now));
+                self.turns.end(writer, batch.holdings);
             }
             if errand == Errand::LeaveTurn || steps.len() > STEPS_MAX {
                 continue;

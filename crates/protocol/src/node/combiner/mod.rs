@@ -19,7 +19,7 @@ mod pursuit;
 mod turns;
 
 use crate::Time;
-use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId, WriterId};
+use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID};
 use crate::model::metadata::Metadata;
 use crate::model::tally::Tallying;
@@ -152,11 +152,6 @@ impl Combiner {
     /// To be called before a cut's petitions are heard.
     pub fn begin_cut(&mut self) {
         self.backlog.turns.has_kept_petition = false;
-    }
-
-    /// The writers that await a turn, each with about how long it has yet to.
-    pub fn expected_waits(&self, now: Time) -> impl Iterator<Item = (WriterId, Duration)> {
-        self.backlog.turns.expected_waits(now)
     }
 
     /// Lets it make one batch of such updates. Among few machines that is usually ready for the next cut, and so holds no petition up.

@@ -7,7 +7,7 @@
 use super::blocked::Blocked;
 use super::holdings::Holdings;
 use super::pursuit::HoldingIndex;
-use crate::model::ids::{TableId, WriterId};
+use crate::model::ids::TableId;
 use crate::model::table::Place;
 use crate::model::update::Action;
 use crate::node::context::Shared;
@@ -17,7 +17,6 @@ use crate::wire::petition::Petition;
 use crate::{HashMap, Time};
 use farline_verbs::LINE_BYTES;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 /// A record's table and its first line, as a petition names it.
 type Record = (TableId, u64);
@@ -43,11 +42,7 @@ pub struct Turns {
     pub has_ended: bool,
     /// Whether a petition has had to wait in the last draft of a cut. It is heard before the next turn at any counter.
     pub has_kept_petition: bool,
-    /// The writers that await one, each with how many come before it.
-    queue: Vec<(WriterId, u32)>,
     counts: u64,
-    last_began: Time,
-    usual_length: Duration,
 }
 
 impl Turns {
@@ -86,10 +81,7 @@ impl Turns {
         blocked: &mut Vec<Blocked>,
         holdings: &mut Holdings,
         has_arbiter: bool,
-        now: Time,
     ) -> Vec<Blocked> {
-        self.last_began = if self.queue.is_empty() { now } else { self.last_began };
-        self.queue.clear();
         let Some(last) = blocked.iter().rposition(Blocked::awaits_turn) else { return Vec::new() };
         self.counts += 1;
         let mut claim =
@@ -99,12 +91,7 @@ impl Turns {
         let is_due = |update: &mut Blocked| {
             // An update takes no time, but it must have gone first.
             let (ahead, awaits_turn) = (claim(&update.wanted).unwrap_or(0), update.awaits_turn());
-            let is_due = awaits_turn
-                && ahead == 0
-                && update.has_all_locks()
-                && (may_keep_counters || !update.is_bounded);
-            self.queue.extend(awaits_turn.then_some((update.writer.writer_id, ahead)));
-            is_due
+            awaits_turn && ahead == 0 && update.has_all_locks() && (may_keep_counters || !update.is_bounded)
         };
         blocked.extract_if(..=last, is_due).collect()
     }
@@ -120,15 +107,13 @@ impl Turns {
             is_bounded: asked.is_bounded,
         };
         assert!(self.under_way.insert(asked.writer, turn).is_none(), "a writer has one turn at a time");
-        self.last_began = now;
     }
 
-    /// Ends the writer's turn, if it has one. It is timed if it has been used `until` some moment.
-    pub fn end(&mut self, writer: Session, holdings: &mut Holdings, until: Option<Time>) {
+    /// Ends the writer's turn, if it has one.
+    pub fn end(&mut self, writer: Session, holdings: &mut Holdings) {
         let Some(turn) = self.under_way.remove(&writer) else { return };
         turn.records.iter().for_each(|record| _ = self.kept.remove(record));
         turn.locks.into_iter().for_each(|index| holdings.leave_after_turn(index));
-        until.inspect(|&until| self.usual_length = (3 * self.usual_length + (until - turn.began)) / 4);
         self.has_ended = true;
     }
 
@@ -137,15 +122,7 @@ impl Turns {
         while let Some((&writer, _)) =
             self.under_way.iter().find(|(_, turn)| shared.is_due(turn.began + TURN_MAX))
         {
-            self.end(writer, holdings, None);
+            self.end(writer, holdings);
         }
-    }
-
-    /// The turn that is under way is taken to be nearly over, so that the next writer is not late.
-    pub fn expected_waits(&self, now: Time) -> impl Iterator<Item = (WriterId, Duration)> {
-        let length = self.usual_length.max(now.saturating_sub(self.last_began) / 4);
-        self.queue
-            .iter()
-            .map(move |&(writer_id, ahead)| (writer_id, length * ahead.saturating_sub(1) + length / 4))
     }
 }

@@ -28,6 +28,9 @@ pub fn rank(map: &Map, node: NodeId) -> Option<u16> {
 }
 
 /// For how long a node must have gone unprobed to become a monitor. Where no deputy is heard, their number doubles each second.
+/// They begin one by one, so that the first has the time to keep the next from it.
 pub fn patience(rank: Option<u16>) -> Duration {
-    SILENCE_LIMIT * (1 + rank.map_or(0, |rank| (rank + 1).ilog2()))
+    let steps = u32::from(rank.unwrap_or(0)) + 2;
+    let whole = 1 << steps.ilog2();
+    SILENCE_LIMIT * steps.ilog2() + SILENCE_LIMIT * (steps - whole) / whole
 }

@@ -189,7 +189,7 @@ impl Proposal {
         if let Some(cut) =
             replica.held_cut().filter(|cut| Some(cut.number) > applied && map.is_large() && !map.may_lag())
         {
-            let request = Request::Store(CutMessage::new(&self.base.map, cut.clone()));
+            let request = Request::Store(CutMessage::new(map, cut.clone(), cut.settled));
             let peer = outbox.peer(member.address);
             outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &message::encode(&request));
         }

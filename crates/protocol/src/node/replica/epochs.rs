@@ -68,9 +68,8 @@ impl Replica {
         self.leave_tail(shared);
         let Some(membership) = &mut self.membership else { return Ok(()) };
         if let Some(serving) = membership.serving.take() {
-            for rpc in
-                serving.awaiting.into_iter().map(|(rpc, _)| rpc).chain(serving.foresight.into_callers())
-            {
+            let callers = serving.foresight.into_callers().chain(serving.acknowledgements.into_callers());
+            for rpc in serving.awaiting.into_iter().map(|(rpc, _)| rpc).chain(callers) {
                 shared.respond(rpc, &not_now("the node has been sealed"));
             }
             if let Some(sequencer) = serving.sequencer {

@@ -21,6 +21,7 @@ use crate::model::ids::{CutNumber, Epoch, MemberIndex};
 use crate::model::job::StateId;
 use crate::model::metadata::{Cut, Metadata};
 use crate::model::rescued::Rescued;
+use crate::node::acknowledgements::Acknowledgements;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, SPARE_ADDRESS_BYTES, Settings, Shared, purpose};
 use crate::node::recovery::Recovery;
@@ -33,6 +34,7 @@ use crate::node::sequencer::{Legacy, Sequencer};
 use crate::node::store::Tables;
 use crate::wire::fetching::CopyQuestion;
 use crate::wire::layout::control;
+use crate::wire::listening::Listener;
 use crate::wire::log::{self, LogRequest, LogResponse};
 use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection, Response, Version};
 use crate::wire::tags::Label;
@@ -51,6 +53,9 @@ struct Serving {
     sequencer: Option<Sequencer>,
     /// The sequencer's RPCs, each of which gets its response when its cut has been applied.
     awaiting: Vec<(RpcId, CutNumber)>,
+    acknowledgements: Acknowledgements,
+    /// Whether it has put its last step off, so that some responses could leave.
+    has_yielded: bool,
     foresight: Foresight,
 }
 
@@ -121,6 +126,16 @@ impl Membership {
             self.log.append(&self.role, cut, chunks.into_iter());
         }
         Ok(is_finished)
+    }
+
+    /// Whether responses are ready, and are to leave before the next step. Under load that takes milliseconds, and other members' cuts or
+    /// this machine's writers wait for them. It is put off for one turn only.
+    fn yields(&mut self, shared: &mut Shared) -> bool {
+        let Some(Serving { acknowledgements, has_yielded, .. }) = &mut self.serving else { return false };
+        acknowledgements.drive(shared);
+        *has_yielded = !*has_yielded && !shared.effects.is_empty() && self.applier.has_long_step();
+        shared.wake = if *has_yielded { shared.now } else { shared.wake };
+        *has_yielded
     }
 
     /// What counts against its budget for the log.
@@ -291,7 +306,7 @@ impl Replica {
         message: CutMessage,
         rpc: Option<RpcId>,
     ) -> Option<Response> {
-        let CutMessage { cluster, epoch, cut } = message;
+        let CutMessage { cluster, epoch, cut, closed } = message;
         // R10: an RPC has no key to revoke, so this is what keeps an earlier epoch's cuts out.
         let Some(Membership { role, applier, serving: Some(serving), .. }) = self.under(cluster, epoch)
         else {
@@ -302,16 +317,33 @@ impl Replica {
             applier.repeat_last_cut(shared, role, &cut);
             return Some(Response::Done);
         }
+        serving.acknowledgements.learn(closed, role.map.began);
         if !applier.store(role, cut) {
             return Some(not_now("that cut does not follow from what the node has applied"));
         }
+        serving.acknowledgements.hold(applier.tail.latest());
         let Some(rpc) = rpc else { return Some(Response::Done) };
         applier.commit(number);
         serving.awaiting.push((rpc, number));
         None
     }
 
-    pub fn preview(&mut self, CutMessage { cluster, epoch, cut }: CutMessage) -> Response {
+    /// `None` means that the response comes later.
+    pub fn listen(&mut self, shared: &mut Shared, rpc: RpcId, listener: Listener) -> Option<Response> {
+        match self.under(listener.map.0, listener.map.1).and_then(|it| it.serving.as_mut()) {
+            Some(serving) => serving.acknowledgements.listen(shared, rpc, listener),
+            None => Some(not_now("the node is not serving in that epoch")),
+        }
+    }
+
+    pub fn learn_closed(&mut self, (cluster, epoch): (u64, Epoch), cut: CutNumber) -> Response {
+        if let Some(Membership { role, serving: Some(serving), .. }) = self.under(cluster, epoch) {
+            serving.acknowledgements.learn(cut, role.map.began);
+        }
+        Response::Done
+    }
+
+    pub fn preview(&mut self, CutMessage { cluster, epoch, cut, .. }: CutMessage) -> Response {
         let Some(Membership { previewed, serving: Some(_), .. }) = self.under(cluster, epoch) else {
             return not_now("the node is not serving in that epoch");
         };
@@ -400,7 +432,7 @@ impl Replica {
     fn drive_cuts(&mut self, shared: &mut Shared, outbox: &mut Outbox) -> io::Result<()> {
         let is_sealed = self.is_sealed();
         let Some(membership) = &mut self.membership else { return Ok(()) };
-        let has_finished_a_cut = membership.step(shared)?;
+        let has_finished_a_cut = !membership.yields(shared) && membership.step(shared)?;
         membership.applier.fetch(shared, &membership.role, outbox);
         // Well before half, at which members are replaced for the sake of the log.
         let is_room_short = membership.log_bytes() >= self.settings.log_bytes / 4;
@@ -410,13 +442,17 @@ impl Replica {
             0
         };
         let Membership { role, applier, images, recovery, serving, .. } = membership;
-        if let Some(Serving { sequencer, awaiting, foresight }) = serving {
+        if let Some(Serving { sequencer, awaiting, acknowledgements, foresight, .. }) = serving {
             foresight.drive(shared, role, applier, (images, room_ahead_bytes), outbox);
             for (rpc, _) in awaiting.extract_if(.., |(_, cut)| *cut <= applier.metadata.cut) {
                 shared.respond(rpc, &Response::Done);
             }
             if let Some(sequencer) = sequencer {
                 sequencer.drive(shared, role, applier, outbox);
+                acknowledgements.hold(applier.tail.latest());
+                let (closed, settled) = sequencer.progress(role);
+                acknowledgements.learn(closed, settled);
+                acknowledgements.drive(shared);
             }
             applier.plan_ahead(shared, role);
         }
@@ -449,12 +485,14 @@ impl Replica {
         applier.control.store(control::APPLIED, role.map.began.0);
         applier.grants_keys = true;
         let opened = self.opened.as_deref().filter(|_| role.map.sequencer() == role.me);
-        let sequencer = opened
-            .map(|it| {
-                Sequencer::new(shared, role, it, applier, &self.memory, &self.settings, self.legacy.take())
-            })
-            .transpose()?;
-        *serving = Some(Serving { sequencer, awaiting: Vec::new(), foresight: Foresight::default() });
+        let sequencer =
+            opened.map(|it| Sequencer::new(shared, role, it, applier, &self.settings, self.legacy.take()));
+        let mut acknowledgements = Acknowledgements::new(role.map.began);
+        if sequencer.is_some() {
+            acknowledgements.publish_in(&applier.control, &self.memory)?;
+        }
+        let (awaiting, foresight) = Default::default();
+        *serving = Some(Serving { sequencer, awaiting, acknowledgements, has_yielded: false, foresight });
         self.memory.grant(role.map.member_key());
         self.memory.grant(role.map.reader_key());
         shared.wake = shared.now;

@@ -1,10 +1,10 @@
-//! The sequencer makes cuts out of the writers' ready lines, one at a time. Only a crowd of writers waits for a timer (`policy`).
+//! The sequencer makes cuts out of the writers' ready lines. Where members may lag several are open at a time, at the pace that
+//! `policy` sets. Otherwise each waits for the last to close.
 //!
 //! This file drafts a cut, opens, closes and settles it. `sessions` watches the writers and takes their batches, once `imaging` allows that.
-//! `commands` carries out clients' orders, `spreading` has the members store and apply a cut, and `acknowledgements` tells the writers.
+//! `commands` carries out clients' orders, and `spreading` has the members store and apply a cut.
 //! `receipts` adds those of the redo log. Its `legacy` may outlast the epoch.
 
-mod acknowledgements;
 mod commands;
 mod draft;
 mod imaging;
@@ -23,7 +23,7 @@ use super::combiner::Combiner;
 use crate::Time;
 use crate::map::LEAP;
 use crate::map::Opened;
-use crate::model::ids::CutNumber;
+use crate::model::ids::{BatchNumber, CutNumber};
 use crate::model::limits::COMBINER_ID;
 use crate::model::metadata::Metadata;
 use crate::model::receipt::Issue;
@@ -33,12 +33,11 @@ use crate::wire::inbox::Session;
 use crate::wire::layout::control;
 use crate::wire::message::{Command, Fence, Response};
 use crate::wire::tags::Label;
-use acknowledgements::Acknowledgements;
-use commands::{Commands, Owed};
+use commands::Commands;
 use draft::Draft;
 use farline_verbs::rules::Rule;
-use farline_verbs::{Memory, Outbox, Region};
-use policy::least_cut_interval;
+use farline_verbs::{Outbox, Region};
+use policy::{OPEN_CUTS_MAX, least_cut_interval, overlap_interval};
 use sessions::Sessions;
 use spreading::Spreading;
 use std::collections::VecDeque;
@@ -49,21 +48,27 @@ struct OpenCut {
     /// With the wait for the spares, and without.
     began: Time,
     made: Time,
-    owed: Vec<(RpcId, Owed)>,
+    /// Whether the next may be made before it has closed.
+    may_be_overlapped: bool,
+    /// The combiner's last batch in it, or in an earlier one.
+    combiners_batch: BatchNumber,
+    /// What its callers are to be told, and whether only when it has settled (D8).
+    owed: Vec<(RpcId, Response, bool)>,
 }
 
 #[derive(Debug)]
 pub struct Sequencer {
-    /// With the open cut in it.
+    /// With the open cuts in it.
     metadata: Metadata,
     control: Arc<Region>,
     combiner: Combiner,
     arbiter: Arbiter,
     sessions: Sessions,
     commands: Commands,
-    acknowledgements: Acknowledgements,
     spreading: Spreading,
-    open: Option<OpenCut>,
+    open: VecDeque<OpenCut>,
+    /// When the last cut closed by which the writers' shares were sized.
+    timed_until: Time,
     /// D8: what callers are to be told when these cuts have settled.
     unsettled_responses: VecDeque<(CutNumber, RpcId, Response)>,
     /// The last cut that has settled, if that is of this epoch.
@@ -72,6 +77,7 @@ pub struct Sequencer {
     issued: Option<Issue>,
     /// No cut is drafted before this.
     next_draft: Time,
+    overlap_interval: Time,
 }
 
 impl Sequencer {
@@ -80,14 +86,12 @@ impl Sequencer {
         role: &Role,
         opened: &Opened,
         applier: &Applier,
-        memory: &Memory,
         settings: &Settings,
         legacy: Option<Legacy>,
-    ) -> std::io::Result<Sequencer> {
-        let acknowledgements = Acknowledgements::new(applier, memory)?;
+    ) -> Sequencer {
         applier.control.store(control::CLOSED, applier.metadata.cut.0);
         applier.control.store(control::READABLE_UNTIL, 0);
-        Ok(Sequencer {
+        Sequencer {
             metadata: applier.metadata.clone(),
             control: Arc::clone(&applier.control),
             combiner: Combiner::new(role),
@@ -96,14 +100,15 @@ impl Sequencer {
                 .unwrap_or_else(|| Arbiter::new(settings.bounded_values)),
             sessions: Sessions::new(shared.now, role, opened, applier),
             commands: Commands::new(role, applier),
-            acknowledgements,
             spreading: Spreading::new(role),
-            open: None,
+            open: VecDeque::new(),
+            timed_until: Time::ZERO,
             unsettled_responses: VecDeque::new(),
             settled: None,
             issued: None,
             next_draft: Time::ZERO,
-        })
+            overlap_interval: overlap_interval(role.map.active().count()),
+        }
     }
 
     /// `None` means that the answer comes later.
@@ -136,6 +141,11 @@ impl Sequencer {
         self.settled.map(|_| CutNumber(self.control.load(control::CLOSED)))
     }
 
+    /// The last cut that has closed, and the last that has settled.
+    pub fn progress(&self, role: &Role) -> (CutNumber, CutNumber) {
+        (self.spreading.last_closed(), self.settled.unwrap_or(role.map.began))
+    }
+
     /// Has the next cut carry a receipt. The last one must have been applied here.
     pub fn issue(&mut self, issue: Issue) {
         self.issued = Some(issue);
@@ -155,10 +165,7 @@ impl Sequencer {
         if self.sessions.imaging.awaited_since().is_some_and(|since| now > since + SILENCE_LIMIT) {
             return Some("a spare has yet to get the records that updates change".into());
         }
-        self.open
-            .as_ref()
-            .filter(|open| now > open.made + SILENCE_LIMIT)
-            .and_then(|_| self.spreading.holdup())
+        self.open.front().filter(|open| now > open.made + SILENCE_LIMIT).and_then(|_| self.spreading.holdup())
     }
 
     /// Says whether some member's log is full. Dropping any of it could lose updates, so they wait instead.
@@ -171,7 +178,7 @@ impl Sequencer {
         // The next map may be of another history.
         self.control.store(control::DURABLE, 0);
         self.sessions.end();
-        let owed = self.open.into_iter().flat_map(|open| open.owed).map(|(rpc, _)| rpc);
+        let owed = self.open.into_iter().flat_map(|open| open.owed).map(|(rpc, ..)| rpc);
         let unsettled = self.unsettled_responses.into_iter().map(|(_, rpc, _)| rpc);
         for rpc in unsettled.chain(owed).chain(self.commands.into_callers()) {
             shared.respond(rpc, &Response::NotNow("the map is changing".into()));
@@ -197,17 +204,21 @@ impl Sequencer {
             shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
         }
         self.settle(shared, role);
-        self.close(shared, role, applier);
-        self.settle(shared, role);
-        self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
-        if self.open.is_none() && shared.is_due(self.next_draft) {
-            self.open = self.open_next(shared, role);
+        while self.close(shared, role, applier) {
+            self.settle(shared, role);
         }
+        self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
+        let is_due = self.draft_from(role, applier).is_some_and(|moment| shared.is_due(moment));
+        if is_due {
+            let opened = self.open_next(shared, role);
+            self.open.extend(opened);
+        }
+        self.tell_listeners(shared, role, outbox, is_due);
         let readable_until =
             self.sessions.readable_until(shared.now).into_iter().chain(shared.leased_until).min();
         self.publish(control::READABLE_UNTIL, control::readable_until_word(readable_until, shared.now));
         self.spreading.drive(shared, role, applier, outbox);
-        if let Some((open, cut)) = self.open.as_ref().zip(self.spreading.being_applied())
+        if let Some((open, cut)) = self.open.front().zip(self.spreading.being_applied())
             && self.is_before_first_cut(role)
         {
             self.commands.describe_meanwhile(shared, role, outbox, &self.metadata, cut, open.made);
@@ -217,14 +228,34 @@ impl Sequencer {
         let writers = (self.sessions.standing(), self.sessions.running());
         self.combiner.decide(shared, role, &self.metadata, &mut self.arbiter);
         self.combiner.drive(shared, role, outbox, writers, |it| self.spreading.closed_cuts_behind(role, it));
-        if self.open.is_some() {
+        if !self.open.is_empty() {
             self.sessions.look_ahead(shared, &self.metadata, &mut self.arbiter);
         }
         self.arbiter.drive(shared, role, outbox, self.settled);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
         self.sessions.imaging.drive(shared, role, outbox);
-        if self.open.is_none() && self.combiner.has_ready_batch() {
-            shared.wake = shared.wake.min(self.next_draft.max(shared.now));
+        if let Some(moment) = self.draft_from(role, applier).filter(|_| self.combiner.has_ready_batch()) {
+            shared.wake = shared.wake.min(moment.max(shared.now));
+        }
+    }
+
+    /// From when on the next cut may be drafted, unless that waits for something.
+    fn draft_from(&self, role: &Role, applier: &Applier) -> Option<Time> {
+        let Some(last) = self.open.back() else { return Some(self.next_draft) };
+        let may_overlap = last.may_be_overlapped
+            && self.open.len() < OPEN_CUTS_MAX
+            && !applier.is_applying()
+            && self.spreading.has_room_for_another(role);
+        may_overlap.then(|| self.next_draft.max(last.made + self.overlap_interval))
+    }
+
+    /// Sends the news of the cuts that have closed by itself, if a cut `was_due` and there is none, or if none is due for long.
+    fn tell_listeners(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox, was_due: bool) {
+        if let Some(since) = self.spreading.listeners.since().filter(|_| !self.spreading.is_storing())
+            && (was_due || shared.is_due(since + 2 * self.overlap_interval))
+        {
+            let closed = self.spreading.last_closed();
+            self.spreading.listeners.tell(role, outbox, closed);
         }
     }
 
@@ -259,40 +290,53 @@ impl Sequencer {
         let has_work = is_first || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
         let idle_until = self.sessions.last_closed_at() + IDLE_CUT_INTERVAL;
         // An idle cut would only be in the way of the batches that a spare is about to answer for.
-        let may_idle = self.sessions.count() > 0 && self.sessions.imaging.awaited_since().is_none();
+        let may_idle = self.open.is_empty()
+            && self.sessions.count() > 0
+            && self.sessions.imaging.awaited_since().is_none();
         (has_work || (may_idle && shared.is_due(idle_until))).then(|| {
             self.metadata.cut = cut.number;
             self.next_draft = shared.now + least_cut_interval(self.sessions.count(), role.map.members.len());
             let began = self.sessions.imaging.take_beginning(shared.now);
-            shared.strain.note_cut_made(began);
+            if self.open.is_empty() {
+                shared.strain.note_cut_made(began);
+            }
+            let may_be_overlapped = role.lagging_max > 0 && !is_first && cut.may_leave_laggards();
+            let pay = |(rpc, owed): (_, commands::Owed)| {
+                let awaits_settling = owed.awaits_settling();
+                (rpc, owed.pay(role, &self.metadata), awaits_settling)
+            };
+            let owed = owed.into_iter().map(pay).collect();
+            self.sessions.cut_made();
             self.spreading.open(shared, role, cut);
-            OpenCut { began, made: shared.now, owed }
+            let combiners_batch = self.metadata.sessions[&COMBINER_ID].1.last_batch;
+            OpenCut { began, made: shared.now, may_be_overlapped, combiners_batch, owed }
         })
     }
 
-    /// Closes the open cut, if it may. Its updates are then acknowledged, and reads return its state.
-    fn close(&mut self, shared: &mut Shared, role: &Role, applier: &Applier) {
+    /// Closes the first open cut, if it may. Its updates are then acknowledged, and reads return its state.
+    fn close(&mut self, shared: &mut Shared, role: &Role, applier: &Applier) -> bool {
         let is_first = self.settled.is_none();
-        let Some(cut) = self.spreading.close(role, applier, is_first) else { return };
-        let OpenCut { began, made, owed } = self.open.take().expect("only the open cut closes");
+        let Some(cut) = self.spreading.close(role, applier, is_first) else { return false };
+        let (number, listeners) = (cut.number, Vec::from_iter(self.sessions.listeners(cut)));
+        self.spreading.listeners.add(shared.now, role, listeners.into_iter());
+        let OpenCut { began, made, combiners_batch, owed, .. } =
+            self.open.pop_front().expect("only an open cut closes");
         shared.totals.cuts.note(shared.now - made);
         shared.strain.note_cut_closed(shared.now);
+        self.open.front().inspect(|next| shared.strain.note_cut_made(next.began));
         shared.cut_delays.charge(shared.clock.now);
         if is_first {
             // The first cut also waits for the replicas that are catching up.
             shared.cut_delays.forgive();
         }
         // Before any acknowledgement, so that a read that follows an acknowledgement sees the update.
-        self.control.store(control::CLOSED, cut.number.0);
-        for (writer_id, wait) in self.combiner.expected_waits(shared.now) {
-            self.control.store(control::expected_wait(writer_id), 1 + wait.as_micros() as u64);
-        }
-        self.acknowledgements.issue(cut, &self.metadata, &mut self.sessions);
-        self.combiner.cut_closed(self.metadata.sessions[&COMBINER_ID].1.last_batch, self.sessions.running());
-        self.sessions.cut_closed(shared.now, began);
-        let number = cut.number;
-        for (rpc, owed) in owed {
-            let (awaits_settling, response) = (owed.awaits_settling(), owed.pay(role, &self.metadata));
+        self.control.store(control::CLOSED, number.0);
+        self.combiner.cut_closed(combiners_batch, self.sessions.running());
+        // One hiccup makes all the open cuts long, and should count once.
+        let is_timed = made >= self.timed_until;
+        self.timed_until = if is_timed { shared.now } else { self.timed_until };
+        self.sessions.cut_closed(shared.now, is_timed.then(|| shared.now - began));
+        for (rpc, response, awaits_settling) in owed {
             if awaits_settling {
                 self.unsettled_responses.push_back((number, rpc, response));
             } else {
@@ -302,15 +346,13 @@ impl Sequencer {
         if !Rule::D8.holds() {
             self.count_everywhere(shared, number);
         }
+        true
     }
 
     /// Lets go of what the cuts needed that every active member has now applied.
     fn settle(&mut self, shared: &mut Shared, role: &Role) {
         while let Some(cut) = self.spreading.take_settled() {
             self.settled = Some(cut.number).filter(|_| role.map.makes_cuts());
-            if role.lagging_max > 0 {
-                self.acknowledgements.settle(&cut, &mut self.sessions);
-            }
             self.sessions.cut_settled(shared.now);
             self.count_everywhere(shared, cut.number);
             let combiners = cut.advances.iter().find(|advance| advance.writer_id == COMBINER_ID);

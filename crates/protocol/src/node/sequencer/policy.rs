@@ -1,10 +1,10 @@
-//! How often cuts are made for a crowd of writers, and how often spares are asked. No promise depends on any of these values.
+//! How often cuts are made, and how often spares are asked. No promise depends on any of these values.
 //!
 //! A cut reads the line of every writer and costs messages to every member, however little is in it. Cuts that follow each
 //! other at once therefore take all the time that the nodes can get, and starve the light clients that share their cores.
 //! journal/shared-back-off.md has the figures.
 
-use farline_verbs::sizes::GRID_MIN;
+use farline_verbs::sizes::{GRID_MIN, TREE_MIN};
 use std::time::Duration;
 
 /// With up to so many writers, a cut begins as soon as the last has closed.
@@ -22,6 +22,17 @@ pub fn least_cut_interval(writers: usize, members: usize) -> Duration {
         _ => INTERVAL_PER_FURTHER_WRITER * writers.saturating_sub(UNPACED_WRITERS_MAX) as u32,
     };
     interval.min(INTERVAL_MAX)
+}
+
+/// So many cuts may be open. A read goes back through as many versions of a hot record, and one request takes it through 16.
+pub const OPEN_CUTS_MAX: usize = 12;
+/// The sequencer's machine spends about a quarter of the messages that it can send on cuts that overlap.
+const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(200);
+
+/// From the beginning of one cut to that of the next, while the first is open (journal/overlapping-cuts.md).
+pub fn overlap_interval(active: usize) -> Duration {
+    // Branches save the sequencer's messages, but not those of their heads.
+    INTERVAL_PER_REQUEST * active.min(TREE_MIN) as u32
 }
 
 /// From one question to each of so many spares to the next. They then cost the sequencer no more messages than the cuts do.

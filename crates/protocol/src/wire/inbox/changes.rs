@@ -1,6 +1,6 @@
-//! Gathers the changes of one batch, record by record. Most of a writer's go straight in columns instead (`updates`).
+//! Gathers the changes of one batch, record by record. Most of a writer's go straight in columns instead (`commuting`).
 
-use super::updates::Commuting;
+use super::commuting::Commuting;
 use crate::index::Index;
 use crate::model::bounded::Guard;
 use crate::model::slot::Words;

@@ -15,6 +15,7 @@
 
 mod changes;
 mod columns;
+mod commuting;
 mod copies;
 mod entries;
 mod grouping;

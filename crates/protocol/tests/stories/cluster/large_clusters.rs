@@ -114,9 +114,13 @@ fn a_writer_leaves_the_sequencer_and_the_store_alone_however_long_the_map_takes(
         rig.maps.len() == 2
     });
     assert!(waited_ms > 2500 && asked.len() <= 2, "it has asked {asked:?} in {waited_ms} ms");
+    rig.hold(|message| message.to != 9 && matches!(message.request(), Some(Request::Listen(_))));
     rig.await_commit();
+    assert!(!rig.is_holding(), "it listens only at its own node");
     let mut calls = rig.delivered.iter().filter(|(from, _)| *from == CLIENT);
-    assert!(calls.all(|(_, it)| matches!(it, Request::Describe(_) | Request::PassOn { .. })));
+    assert!(
+        calls.all(|(_, it)| matches!(it, Request::Describe(_) | Request::PassOn { .. } | Request::Listen(_)))
+    );
 }
 
 #[test]

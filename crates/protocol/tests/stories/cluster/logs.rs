@@ -31,6 +31,8 @@ fn one_cuts_log_that_is_larger_than_a_response_comes_in_several() {
     rig.freeze(3);
     rig.run_until(1000, |rig| !rig.is_active(3));
     (0..2).for_each(|_| rig.add(table));
+    // A member that trails is given only the cuts that are known to have settled, and it takes both to fill a response.
+    rig.run(100);
     rig.thaw(3);
     rig.run_until_calm();
     let goes_on_within_a_cut = |(_, request): &(_, Request)| matches!(request, Request::Log(log) if log.cursors.iter().any(|it| it.chunks > 0));

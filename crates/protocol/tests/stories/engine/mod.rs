@@ -14,13 +14,14 @@ use crate::{CLUSTER, SHAPE, map, member, table};
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
 use farline_protocol::map::Map;
-use farline_protocol::model::ids::{CutNumber, Epoch, Incarnation, WriterId};
+use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, WriterId};
 use farline_protocol::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX};
 use farline_protocol::model::session_outcome::SessionOutcome;
 use farline_protocol::model::slot::{self, Lock, Ring};
 use farline_protocol::model::table::Shape;
 use farline_protocol::model::update::{self, Change, Comparison, Outcome, Span, Step};
-use farline_protocol::wire::layout::{CONTROL, HISTORY, control};
+use farline_protocol::wire::layout::{CONTROL, HISTORY, OUTCOMES, control, outcome_offset};
+use farline_protocol::wire::listening::{Acknowledgement, Listener};
 use farline_protocol::wire::message::{self, ClientMetadata, Command, Request, Response};
 use farline_protocol::wire::snapshot::Snapshot;
 use farline_verbs::outbox::{self, Action, Header, Verb};
@@ -96,6 +97,13 @@ impl Client {
             let response = if !is_running(member) {
                 self.unserved.push((header, body));
                 continue;
+            } else if let (Header::RPC, Ok(Request::Listen(listener))) = (header.kind, message::decode(&body))
+            {
+                let Some(news) = self.news_for(listener, |verb| agent(member, verb)) else {
+                    self.unserved.push((header, body));
+                    continue;
+                };
+                message::encode(&Response::Acknowledged(news))
             } else if header.kind == Header::RPC {
                 let response = self.respond_to_rpc(message::decode(&body).expect("it is a request"));
                 self.descriptions_sent +=
@@ -112,6 +120,32 @@ impl Client {
         }
     }
 
+    /// What a member tells a writer that listens is what the `agent` would give one that polls.
+    fn news_for(
+        &self,
+        listener: Listener,
+        mut agent: impl FnMut(Verb) -> Vec<u64>,
+    ) -> Option<Acknowledgement> {
+        let mut read = |region, words, offset| {
+            agent(Verb { region, fence: false, action: Action::Read { words, offsets: &[offset] } })
+        };
+        let settled =
+            if self.map.lagging_max() > 0 { read(CONTROL, 1, control::settled(WRITER_ID))[0] } else { 0 };
+        let words = read(CONTROL, 3, control::acknowledgement(WRITER_ID));
+        let (closed, outcomes_issued, first_outcome) =
+            (BatchNumber(words[0]), words[2], listener.outcomes_taken);
+        let outcomes =
+            (first_outcome..outcomes_issued).flat_map(|at| read(OUTCOMES, 1, outcome_offset(WRITER_ID, at)));
+        (closed > listener.closed || outcomes_issued > first_outcome).then(|| Acknowledgement {
+            closed,
+            settled: BatchNumber(settled),
+            last_change: CutNumber(words[1]),
+            outcomes_issued,
+            first_outcome,
+            outcomes: outcomes.collect(),
+        })
+    }
+
     /// Nothing is answered for so long, and then the links break.
     pub fn lose_links_after(&mut self, silence: Time) {
         self.fail_after(silence, &Fault::Broken("silent".into()));
@@ -120,7 +154,10 @@ impl Client {
     fn fail_after(&mut self, silence: Time, fault: &Fault) {
         self.engine.drive(self.now, &mut self.outbox);
         self.now += silence;
-        for (header, _) in self.outbox.frames() {
+        let listening =
+            |it: &mut (Header, Vec<u64>)| matches!(message::decode(&it.1), Ok(Request::Listen(_)));
+        let held = self.unserved.extract_if(.., listening).map(|(header, _)| header);
+        for header in held.chain(self.outbox.frames().map(|(header, _)| header)) {
             self.engine.on_response(Tag(header.tag), Err(fault.clone()));
         }
         self.outbox.clear();

@@ -51,49 +51,31 @@ fn a_writer_that_loses_its_link_while_it_waits_for_the_sequencer_keeps_its_sessi
 #[test]
 fn a_writer_goes_on_committing_when_its_serials_have_come_round_to_that_of_its_acknowledgements() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
-    time_commit(&mut client, 1, 1);
+    commit_one(&mut client);
     // Just short of a whole lap, so that the next batches pass every serial that has been used.
     client.engine.skip_serials(u32::MAX - 16);
-    (0..32).for_each(|_| _ = time_commit(&mut client, 1, 1));
+    (0..32).for_each(|_| commit_one(&mut client));
     assert_eq!(client.engine.counters().evictions, 0);
 }
 
-/// How many milliseconds a commit takes, if its acknowledgement can be had so long after its ready line, and
-/// whether the writer looks at the sequencer meanwhile.
-fn time_commit(client: &mut Client, at_sequencer: u32, at_local_node: u32) -> (u32, bool) {
+/// Makes one commit, whose acknowledgement can be had a millisecond after its ready line.
+fn commit_one(client: &mut Client) {
     client.update(1);
-    let (mut ready, mut asks_sequencer) = (None, false);
-    let is_over = |&now: &u32| {
+    let mut ready = (0, 0);
+    let is_over = |now: u32| {
         client.run_with(1, |verb| match verb.action {
             Action::Write { items: &[offset, _, batch, ..], .. } if offset == control::ready(WRITER_ID) => {
-                ready = ready.filter(|&(known, _)| known == batch).or(Some((batch, now)));
+                ready = if ready.0 == batch { ready } else { (batch, now) };
                 Vec::new()
             }
-            Action::Read { offsets, words } if offsets[0] == control::acknowledgement(WRITER_ID) => {
-                let (batch, since) = ready.expect("it looks only when it waits");
-                // Only the sequencer is asked for the count of outcomes too.
-                asks_sequencer |= words == 3;
-                let delay = if words == 2 { at_local_node } else { at_sequencer };
-                let closed = batch - u64::from(now < since + delay);
-                [closed, 0, 0][..words].to_vec()
+            Action::Read { offsets, .. } if offsets[0] == control::acknowledgement(WRITER_ID) => {
+                vec![ready.0.saturating_sub((now == ready.1).into()), 0, 0]
             }
             action => vec![0; action.response_words()],
         });
         client.engine.next_done().is_some()
     };
-    ((0..1000).find(is_over).expect("it commits"), asks_sequencer)
-}
-
-#[test]
-fn a_writer_that_came_to_rely_on_its_local_node_does_not_go_on_waiting_for_idle_cuts() {
-    let mut client =
-        Client::connect_with(ClientEngine::new(0).on_machine(member(2).machine), map(1, &[1, 2, 3], 3));
-    // Under a heavy load cuts are slow, and the local node is first.
-    let loaded: Vec<_> = (0..41).map(|_| time_commit(&mut client, 200, 70)).collect();
-    assert!(loaded[33..].iter().filter(|(_, asks_sequencer)| *asks_sequencer).count() <= 1, "{loaded:?}");
-    // Then the writer is alone, and its local node learns of each cut only from the idle one that follows.
-    let alone: Vec<_> = (0..40).map(|_| time_commit(&mut client, 1, 100).0).collect();
-    assert!(alone[8..].iter().all(|&milliseconds| milliseconds < 20), "{alone:?}");
+    assert!((0..1000).any(is_over), "it does not commit");
 }
 
 #[test]

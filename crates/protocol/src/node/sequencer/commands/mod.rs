@@ -69,7 +69,7 @@ impl Owed {
         matches!(self, Owed::Snapshot(_) | Owed::WriterId { .. } | Owed::Account(_))
     }
 
-    /// `metadata` is that after the cut which has just closed.
+    /// `metadata` is that after the cut. The response must wait until that has closed.
     pub fn pay(self, role: &Role, metadata: &Metadata) -> Response {
         let account = |previous: Option<Incarnation>| {
             let session_outcome = metadata.departed.session_outcome(previous?)?;

@@ -14,9 +14,9 @@ use super::imaging::Imaging;
 use crate::Time;
 use crate::map::Opened;
 use crate::model::activity::Eviction;
-use crate::model::ids::{BatchNumber, CutNumber, Incarnation, TableId, WriterId};
+use crate::model::ids::{BatchNumber, CutNumber, Incarnation, MemberIndex, TableId, WriterId};
 use crate::model::limits::{COMBINER_ID, WRITERS_MAX};
-use crate::model::metadata::{Advance, Event};
+use crate::model::metadata::{Advance, Cut, Event};
 use crate::model::update::Outcome;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared};
@@ -91,8 +91,13 @@ impl Sessions {
         self.room.sharers(self.writers.len())
     }
 
-    pub fn get_mut(&mut self, writer_id: WriterId) -> Option<&mut Watched> {
-        self.writers.get_mut(&writer_id)
+    /// The members at which the writers listen for which a cut has news.
+    pub fn listeners(&self, cut: &Cut) -> impl Iterator<Item = MemberIndex> {
+        let decided =
+            |it: &Event| if let Event::Decided(writer_id, ..) = *it { Some(writer_id) } else { None };
+        let concerned =
+            cut.advances.iter().map(|it| it.writer_id).chain(cut.events.iter().filter_map(decided));
+        concerned.filter_map(|writer_id| self.writers.get(&writer_id)?.listens_at)
     }
 
     pub fn standing(&self) -> &BTreeSet<Incarnation> {
@@ -162,6 +167,8 @@ impl Sessions {
                 shared.totals.updates_combined += combined as u64;
                 shared.totals.updates_committed += committed as u64;
                 shared.totals.updates_refused += (combined - committed) as u64;
+                let watched = self.writers.get_mut(&writer_id).filter(|it| it.incarnation == incarnation);
+                watched.into_iter().for_each(|watched| watched.has_outcomes = true);
                 draft.record(Event::Decided(writer_id, incarnation, outcomes));
             }
         }
@@ -209,8 +216,15 @@ impl Sessions {
         }
     }
 
-    pub fn cut_closed(&mut self, now: Time, made: Time) {
-        self.room.note_cut(now - made);
+    /// The draft has become a cut.
+    pub fn cut_made(&mut self) {
+        self.settling.open_cut();
+    }
+
+    /// The oldest open cut has closed. Of those that were open together, one says how long it `took`.
+    pub fn cut_closed(&mut self, now: Time, took: Option<Duration>) {
+        self.settling.close_cut();
+        took.into_iter().for_each(|took| self.room.note_cut(took));
         self.last_closed_at = now;
     }
 
@@ -259,7 +273,7 @@ impl Sessions {
         self.standing.insert(incarnation);
         self.free_ids.remove(&writer_id);
         let last = previous.and_then(|previous| draft.metadata.departed.last_batch(previous));
-        let mut watched = Watched::new(now, self.running, (incarnation, draft.cut.number), previous);
+        let mut watched = Watched::new(now, self.running, incarnation, previous);
         watched.may_be_far = last == Some(BatchNumber(0));
         self.writers.insert(writer_id, watched);
         Ok(Session { writer_id, incarnation })

@@ -16,18 +16,28 @@ use std::collections::VecDeque;
 pub struct Settling {
     /// For all that have a session, if any does.
     pub writers: Option<Time>,
-    /// For those with a batch in the open cut, or with updates that the combiner may decide before the next.
+    /// For those with a batch in the last draft, or with updates that the combiner may decide before the next.
     drafted: Option<Time>,
+    /// The same for each open cut.
+    open: VecDeque<Option<Time>>,
     /// For the combiner's batches that have yet to close, up to each of these.
     decided: VecDeque<(BatchNumber, Time)>,
 }
 
 impl Settling {
-    /// The last cut has closed, with the combiner's batches up to `closed`. It has made those up to `last`.
+    /// A draft begins. The closed cuts have the combiner's batches up to `closed`. It has made those up to `last`.
     pub fn begin_cut(&mut self, closed: BatchNumber, last: BatchNumber) {
         let is_new = self.decided.back().is_none_or(|&(noted, _)| noted < last);
         self.decided.extend(self.drafted.take().filter(|_| is_new).map(|alive_at| (last, alive_at)));
         self.decided.retain(|&(batch, _)| batch > closed);
+    }
+
+    pub fn open_cut(&mut self) {
+        self.open.push_back(self.drafted);
+    }
+
+    pub fn close_cut(&mut self) {
+        self.open.pop_front();
     }
 
     /// Some update that may yet appear is of a writer which had not stopped before `alive_at`.
@@ -46,7 +56,11 @@ impl Settling {
     /// and no writer.
     pub fn readable_until(&self, now: Time) -> Option<Time> {
         let decided = self.decided.iter().map(|&(_, alive_at)| alive_at);
-        let taken = decided.chain(self.drafted).min().map(|alive_at| alive_at + UNSEEN_MAX);
+        let taken = decided
+            .chain(self.drafted)
+            .chain(self.open.iter().flatten().copied())
+            .min()
+            .map(|alive_at| alive_at + UNSEEN_MAX);
         // Any writer may yet tell of a stop as old as a line can be, even one that has still to join.
         let untaken = now + ASSURANCE_MAX;
         taken.map(|until| until.min(untaken)).or(self.writers.map(|_| untaken))

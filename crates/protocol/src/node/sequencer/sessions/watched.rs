@@ -3,7 +3,7 @@
 use super::petitions::Docket;
 use crate::Time;
 use crate::model::activity::Statistics;
-use crate::model::ids::{CutNumber, Incarnation};
+use crate::model::ids::{Incarnation, MemberIndex};
 use crate::timing::{PATIENCE, READY_AGE_MAX};
 use crate::wire::heartbeat::Heartbeat;
 use std::time::Duration;
@@ -11,7 +11,6 @@ use std::time::Duration;
 #[derive(Debug)]
 pub struct Watched {
     pub incarnation: Incarnation,
-    pub joined_in: CutNumber,
     /// The incarnation before, until the writer shows that it has been told what became of that.
     pub(super) previous: Option<Incarnation>,
     has_rejoined: bool,
@@ -33,7 +32,9 @@ pub struct Watched {
     backdating: Duration,
     /// Whether its last line has batches for which there was no room, or that had to wait for the combiner's.
     pub(super) is_put_off: bool,
-    pub outcomes_issued: u64,
+    /// Whether the combiner has decided any of its updates.
+    pub(super) has_outcomes: bool,
+    pub(super) listens_at: Option<MemberIndex>,
     pub(super) statistics: Statistics,
 }
 
@@ -41,12 +42,11 @@ impl Watched {
     pub(super) fn new(
         now: Time,
         running: Duration,
-        (incarnation, joined_in): (Incarnation, CutNumber),
+        incarnation: Incarnation,
         previous: Option<Incarnation>,
     ) -> Watched {
         Watched {
             incarnation,
-            joined_in,
             previous,
             has_rejoined: previous.is_some(),
             may_be_far: false,
@@ -59,7 +59,8 @@ impl Watched {
             alive_at: now,
             backdating: Duration::ZERO,
             is_put_off: false,
-            outcomes_issued: 0,
+            has_outcomes: false,
+            listens_at: None,
             statistics: Statistics::default(),
         }
     }
@@ -80,7 +81,8 @@ impl Watched {
     pub(super) fn waits_for_its_turn(&self) -> bool {
         self.has_rejoined
             && !self.has_guarded
-            && [self.statistics.committed, self.statistics.refused, self.outcomes_issued] == [0; 3]
+            && !self.has_outcomes
+            && [self.statistics.committed, self.statistics.refused] == [0; 2]
     }
 
     /// The moment from which the 2 s of its updates count.
@@ -90,6 +92,7 @@ impl Watched {
 
     /// A line may land after a later one, which spoke for its updates too. Of two with one reading, the stricter stands.
     pub(super) fn hear(&mut self, now: Time, heartbeat: Heartbeat) {
+        self.listens_at = heartbeat.listens_at;
         let told = (heartbeat.reading.min(now).max(self.joined_at), heartbeat.backdating);
         (self.alive_at, self.backdating) = told.max((self.alive_at, self.backdating));
     }

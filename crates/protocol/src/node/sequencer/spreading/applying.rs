@@ -5,7 +5,7 @@
 
 use super::tree::{Report, Tree};
 use crate::Time;
-use crate::model::ids::MemberIndex;
+use crate::model::ids::{CutNumber, MemberIndex};
 use crate::model::metadata::Cut;
 use crate::node::context::{Role, Shared, purpose};
 use crate::timing::RETRY_INTERVAL;
@@ -54,6 +54,8 @@ pub struct Applying {
     /// How many cuts have settled, and how many may be applied.
     settled: usize,
     committed: usize,
+    /// The last cut that has closed. Each request tells of that.
+    pub closed: CutNumber,
     /// How many members are active, besides this one.
     others: usize,
     /// By member.
@@ -69,6 +71,7 @@ impl Applying {
             unsettled: VecDeque::new(),
             settled: 0,
             committed: 0,
+            closed: role.map.began,
             others: role.map.active().count() - 1,
             progress: vec![Progress::default(); role.map.members.len()],
             due: Vec::new(),
@@ -90,6 +93,11 @@ impl Applying {
         self.committed.saturating_sub(self.progress[member.index()].applied)
     }
 
+    /// How many of the first so many unsettled `cuts` a member has yet to apply.
+    pub fn lacks_of(&self, member: MemberIndex, cuts: usize) -> usize {
+        (self.settled + cuts).saturating_sub(self.progress[member.index()].applied)
+    }
+
     /// Takes a cut that may not be applied yet.
     pub fn add(&mut self, shared: &mut Shared, cut: Cut) {
         let (serial, lagging) = (shared.serials.take(purpose::CUT), self.others);
@@ -108,7 +116,9 @@ impl Applying {
         let Unsettled { cut, committed_at, head_start, .. } =
             &mut self.unsettled[self.committed - self.settled];
         let has_caught_up = |member: MemberIndex| self.progress[member.index()].applied == self.committed;
-        for member in self.tree.spread(shared, role, outbox, (self.committed, cut), has_caught_up) {
+        for member in
+            self.tree.spread(shared, role, outbox, (self.committed, cut, self.closed), has_caught_up)
+        {
             self.progress[member.index()].asked = self.committed + 1;
         }
         *committed_at = shared.clock.now;
@@ -233,7 +243,8 @@ impl Applying {
         let asked = &mut self.progress[member.index()].asked;
         while *asked < end {
             let Unsettled { cut, serial, message, .. } = &mut self.unsettled[*asked - self.settled];
-            let encode = || message::encode(&Request::Apply(CutMessage::new(&role.map, cut.clone())));
+            let encode =
+                || message::encode(&Request::Apply(CutMessage::new(&role.map, cut.clone(), self.closed)));
             let tag = tags::tag(purpose::CUT, *serial, member.index());
             outbox.priority_rpc(role.peer(member), tag, message.get_or_insert_with(encode));
             *asked += 1;

@@ -5,7 +5,7 @@
 
 use crate::Time;
 use crate::map::COPIES;
-use crate::model::ids::MemberIndex;
+use crate::model::ids::{CutNumber, MemberIndex};
 use crate::model::metadata::Cut;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared, purpose};
@@ -27,6 +27,8 @@ enum Phase {
 #[derive(Debug, Default)]
 pub struct Storing {
     phase: Phase,
+    /// The last cut that had closed when this one was made.
+    closed: CutNumber,
     serial: u32,
     message: Vec<u64>,
     /// The members to which `message` has yet to be sent, and when.
@@ -38,11 +40,11 @@ pub struct Storing {
 }
 
 impl Storing {
-    pub fn new(shared: &mut Shared, role: &Role, cut: &Cut) -> Storing {
-        let mut storing = Storing::default();
+    pub fn new(shared: &mut Shared, role: &Role, cut: &Cut, closed: CutNumber) -> Storing {
+        let mut storing = Storing { closed, ..Storing::default() };
         if role.map.makes_cuts() && role.lagging_max == 0 && !cut.fits_in_store() {
             let others = role.map.active().filter(|&member| member != role.me);
-            storing.ask(shared, Request::Preview(CutMessage::new(&role.map, cut.clone())), others);
+            storing.ask(shared, Request::Preview(CutMessage::new(&role.map, cut.clone(), closed)), others);
         }
         storing
     }
@@ -121,7 +123,7 @@ impl Storing {
         if role.map.makes_cuts() {
             self.witnesses.extend(role.map.witnesses().iter().copied().filter(|&member| member != role.me));
             let others = self.witnesses.clone().into_iter();
-            self.ask(shared, Request::Store(CutMessage::new(&role.map, cut.clone())), others);
+            self.ask(shared, Request::Store(CutMessage::new(&role.map, cut.clone(), self.closed)), others);
             self.undone -=
                 role.map.spare_witnesses() + usize::from(role.lagging_max > 0 && !Rule::E8.holds());
             assert!(applier.store(role, cut.clone()), "the sequencer's own cut follows from its last");

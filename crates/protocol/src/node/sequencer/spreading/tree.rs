@@ -4,7 +4,7 @@
 //! has caught up. So no promise and no time bound depends on a head.
 
 use crate::Time;
-use crate::model::ids::MemberIndex;
+use crate::model::ids::{CutNumber, MemberIndex};
 use crate::model::metadata::Cut;
 use crate::node::context::{Role, Shared, purpose};
 use crate::timing::MARGIN;
@@ -75,7 +75,7 @@ impl Tree {
         shared: &mut Shared,
         role: &Role,
         outbox: &mut Outbox,
-        (position, cut): (usize, &Cut),
+        (position, cut, closed): (usize, &Cut, CutNumber),
         has_caught_up: impl Fn(MemberIndex) -> bool,
     ) -> Vec<MemberIndex> {
         let mut all = Vec::new();
@@ -94,7 +94,7 @@ impl Tree {
                     .unwrap_or(any);
             }
             let serial = shared.serials.take(purpose::SPREAD);
-            let request = Request::Spread(CutMessage::new(&role.map, cut.clone()), members.clone());
+            let request = Request::Spread(CutMessage::new(&role.map, cut.clone(), closed), members.clone());
             outbox.priority_rpc(
                 role.peer(*head),
                 tags::tag(purpose::SPREAD, serial, index),

@@ -62,6 +62,8 @@ fn a_chunk_that_a_follower_is_sent_twice_counts_once() {
     story.rig.freeze(3);
     story.rig.run_until(1000, |rig| !rig.is_active(3));
     let cut = (0..2).map(|_| story.add(table, 0..60_000)).last().unwrap();
+    // A member that trails is given only the cuts that are known to have settled, and it takes both to fill a response.
+    story.run(100);
     // The first member that is asked to go on within a cut never does.
     let first = Cell::new(None);
     story.rig.hold(move |message| {
