@@ -283,7 +283,6 @@ impl Host {
                 }
                 self.guide.follow(map);
                 self.agent.set_neighbours(map.neighbours_of(&self.machine), map.witness_addresses());
-                self.agent.set_lagging_max(map.lagging_max());
                 self.endpoint.set_neighbours(own_neighbours(map, &self.machine, is_held_up));
             }
             if self.called_back != self.node.shut_to() {

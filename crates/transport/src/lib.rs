@@ -45,6 +45,6 @@ pub use machine::machine_back_off;
 pub use packing::prepare_for_forks;
 pub use paths::timing::{BRIDGED_INTERVAL, DIRECT_INTERVAL, SILENCE_LIMIT, WATCH_INTERVAL};
 pub use paths::{Neighbours, RelayHealth, stall_detector};
-pub use relay::{ALIVE_INTERVAL, arrears, cadence, grid, pacing};
+pub use relay::{ALIVE_INTERVAL, cadence, grid, pacing};
 pub use socket::set_source_address;
 pub use waker::Waker;

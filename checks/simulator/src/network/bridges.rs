@@ -18,7 +18,6 @@ pub struct Ways {
     pub epoch: Option<Epoch>,
     pub neighbours: Neighbours,
     pub witnesses: Vec<SocketAddr>,
-    pub lagging_max: usize,
     /// The bridge for its next link to each of these addresses.
     found: Vec<(SocketAddr, SocketAddr)>,
     /// The neighbours take turns as bridges.
@@ -30,7 +29,6 @@ impl Network {
         let ways = self.ways.entry(process).or_default();
         if ways.epoch.replace(map.epoch) != Some(map.epoch) {
             ways.witnesses = map.witness_addresses();
-            ways.lagging_max = map.lagging_max();
             ways.neighbours = map.neighbours_of(&format!("{:?}", stage[process].machine));
         }
     }

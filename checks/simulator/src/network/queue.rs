@@ -5,7 +5,6 @@ use super::meter::Kind;
 use super::service::Service;
 use crate::stage::{Input, ProcessId, Stage};
 use farline_protocol::Time;
-use farline_transport::arrears::WriteNumber;
 use farline_verbs::outbox::Header;
 use farline_verbs::{Fault, Tag};
 use std::collections::VecDeque;
@@ -29,8 +28,6 @@ pub struct Queue {
     /// How many answers its relay waits for, and how many its gateway.
     pub forwarded: usize,
     pub passed_on: usize,
-    /// For each of those answers that the last uplink owes, the write that took its request.
-    pub writes: VecDeque<WriteNumber>,
     /// Whether its relay has broken it.
     pub is_abandoned: bool,
     /// Whether the endpoint has given it up.
@@ -59,7 +56,6 @@ impl Queue {
             onward: None,
             forwarded: 0,
             passed_on: 0,
-            writes: VecDeque::new(),
             is_abandoned: false,
             is_broken: false,
             unflushed: false,

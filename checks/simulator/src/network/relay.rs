@@ -8,14 +8,14 @@ use crate::stage::{Event, Health, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_protocol::model::ids::Epoch;
 use farline_transport::ALIVE_INTERVAL;
-use farline_transport::arrears::{WriteNumber, choose_held};
 use farline_transport::cadence::Cadence;
 use farline_transport::grid::Grid;
-use farline_transport::pacing::{AMPLE_BYTES, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND};
+use farline_transport::pacing::{AMPLE_BYTES, Pacer, RoundTrip};
 use farline_verbs::Fault;
 use farline_verbs::sizes::GRID_MIN;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Instant;
 
 /// Where an uplink leads, whether that is a gateway, and whether it is for the requests that travel apart.
 type End = (SocketAddr, bool, bool);
@@ -29,6 +29,7 @@ pub struct Relay {
     clients: BTreeMap<LinkId, Client>,
     uplink_pacer: Pacer,
     response_pacer: Pacer,
+    round_trip: RoundTrip,
     /// When its next turn is on the agenda.
     due: Time,
     /// When an uplink is next to be written, as far as that is known.
@@ -58,11 +59,10 @@ impl Relay {
         self.uplinks.values().map(|uplink| uplink.link)
     }
 
-    fn note_answer(&mut self, agent: SocketAddr, link: LinkId, write: WriteNumber) {
-        let mut to_agent = self.uplinks.range_mut((agent, false, false)..=(agent, false, true));
-        if let Some((_, Uplink { cadence, .. })) = to_agent.find(|(_, uplink)| uplink.link == link) {
-            cadence.arrears.answer(write);
-            self.uplinks_due = if cadence.arrears.is_held() { Time::ZERO } else { self.uplinks_due };
+    fn note_answer(&mut self, address: SocketAddr, link: LinkId, now: Instant) {
+        let mut there = self.uplinks.range_mut((address, false, false)..=(address, true, true));
+        if let Some((_, Uplink { cadence, .. })) = there.find(|(_, uplink)| uplink.link == link) {
+            self.round_trip.count(&mut cadence.awaited, 1, now);
         }
     }
 
@@ -84,8 +84,9 @@ impl Network {
             epoch: None,
             uplinks: BTreeMap::new(),
             clients: BTreeMap::new(),
-            uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, stage.instant()),
-            response_pacer: Pacer::new(RESPONSE_WRITES_PER_SECOND, stage.instant()),
+            uplink_pacer: Pacer::for_uplinks(stage.instant()),
+            response_pacer: Pacer::for_clients(stage.instant()),
+            round_trip: RoundTrip::default(),
             due: Time::MAX,
             uplinks_due: Time::MAX,
         });
@@ -126,10 +127,8 @@ impl Network {
         let frame = Outward::Request(request);
         uplink.unsent_words += frame.words();
         uplink.unsent.push(frame);
-        let write = (!is_to_gateway).then(|| uplink.cadence.arrears.add_request());
         self.watch(stage, link);
         let queue = &mut self.queues[id];
-        queue.writes.extend(write);
         let hop = if has_come_far { &mut queue.onward } else { &mut queue.uplink };
         if hop.replace(link).is_none() {
             let is_shared = self.links[link].queues.iter().any(|&other| !self.queues[other].is_broken);
@@ -153,11 +152,8 @@ impl Network {
         let queue = &mut self.queues[id];
         if !(queue.is_revoked || (queue.is_abandoned && queue.uplink == Some(uplink))) {
             let client = queue.change_awaited(&mut self.links, uplink, |count| count - 1);
-            let (address, is_to_gateway) = (queue.address, self.links[uplink].is_to_gateway);
-            if !is_to_gateway && let Some(write) = queue.writes.pop_front() {
-                self.relay(node).note_answer(address, uplink, write);
-            }
-            self.relay(node).uplink_pacer.count_responses(1, stage.instant());
+            let address = self.links[uplink].address;
+            self.relay(node).note_answer(address, uplink, stage.instant());
             self.tell_client(stage, node, client, Homeward::Response(id, outcome));
         }
     }
@@ -202,17 +198,11 @@ impl Network {
         let (now, sweep) = (stage.now, stage.now + relay.uplink_pacer.delay(stage.instant()));
         let (mut next, mut writes, mut waiting) = (Time::MAX, Vec::new(), 0);
         let instant = stage.instant();
-        let arrears = relay.uplinks.values_mut().map(|uplink| &mut uplink.cadence.arrears);
-        let lagging_max = self.ways.get(&node).map_or(0, |ways| ways.lagging_max);
-        choose_held(arrears, lagging_max, relay.uplink_pacer.round_trip(), instant);
         for (&(address, is_to_gateway, _), uplink) in
             relay.uplinks.iter_mut().filter(|(_, uplink)| !uplink.unsent.is_empty())
         {
-            let due = uplink.cadence.due(
-                instant + (sweep - now),
-                relay.uplink_pacer.round_trip(),
-                relay.grid.is_formed(),
-            );
+            let due =
+                uplink.cadence.due(instant + (sweep - now), relay.round_trip.usual(), relay.grid.is_formed());
             let due = now + due.saturating_duration_since(instant);
             if due <= now || 8 * uplink.unsent_words >= AMPLE_BYTES {
                 uplink.unsent_words = 0;
@@ -224,22 +214,20 @@ impl Network {
                 writes.push((uplink.link, std::mem::take(&mut uplink.unsent)));
             } else {
                 waiting += 1;
-                stage.diary.add(
-                    "relay: requests are held for a slow agent",
-                    uplink.cadence.arrears.is_held().into(),
-                );
                 next = next.min(due);
             }
         }
         relay.uplinks_due = next;
         stage.diary.add("relay: requests wait for a sweep", waiting);
         if sweep == now && !writes.is_empty() {
-            let prompt =
-                self.relays[&node].uplinks.values().filter(|uplink| !uplink.cadence.arrears.is_held());
-            let outstanding = prompt.map(|uplink| self.links[uplink.link].forwarded).sum();
-            let relay = self.relay(node);
-            relay.uplink_pacer.record(relay.grid.write_weight() * writes.len() as u32, stage.instant());
-            relay.uplink_pacer.time(outstanding, stage.instant());
+            relay.uplink_pacer.record(
+                relay.grid.write_weight() * writes.len() as u32,
+                &relay.round_trip,
+                instant,
+            );
+            let owed =
+                relay.uplinks.values_mut().map(|it| (&mut it.cadence.awaited, self.links[it.link].forwarded));
+            relay.round_trip.time(owed, instant);
         }
         for (link, frames) in writes {
             frames.into_iter().for_each(|frame| self.dispatch(stage, link, frame));
@@ -274,7 +262,11 @@ impl Network {
         let relay = self.relay(node);
         relay.clients = clients;
         if sweep == now {
-            relay.response_pacer.record(relay.grid.write_weight() * writes, stage.instant());
+            relay.response_pacer.record(
+                relay.grid.write_weight() * writes,
+                &relay.round_trip,
+                stage.instant(),
+            );
         }
         next
     }

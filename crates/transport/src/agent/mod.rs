@@ -34,8 +34,6 @@ use rpc::Rpcs;
 use server::{Server, ServerHandle};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
@@ -73,7 +71,6 @@ struct Shared {
     relay_mailbox: Mailbox<Connection>,
     /// Those that the relay has yet to take over.
     neighbours: Mutex<Option<(Neighbours, Vec<SocketAddr>)>>,
-    lagging_max: AtomicUsize,
     offers: Offers,
     sought: Sought,
     reverse_connections: Waiting,
@@ -103,7 +100,6 @@ impl Agent {
             callers: Mutex::default(),
             relay_mailbox: Mailbox::new()?,
             neighbours: Mutex::default(),
-            lagging_max: AtomicUsize::new(0),
             offers: Offers::default(),
             sought: Sought::default(),
             reverse_connections: Waiting::default(),
@@ -130,7 +126,7 @@ impl Agent {
             &shared.relay_mailbox.waker,
         )?;
         agent.spawn("agent-relay".into(), move || {
-            relay.run(&shared.relay_mailbox, &shared.neighbours, &shared.lagging_max, &shared.counters);
+            relay.run(&shared.relay_mailbox, &shared.neighbours, &shared.counters);
         })?;
         Ok(agent)
     }
@@ -149,11 +145,6 @@ impl Agent {
     pub fn set_neighbours(&self, neighbours: Neighbours, busy: Vec<SocketAddr>) {
         *lock(&self.shared.neighbours) = Some((neighbours, busy));
         self.shared.relay_mailbox.waker.wake();
-    }
-
-    /// Lets its relay [hold](crate::arrears) the writes to so many slow agents, since the cluster can go round them.
-    pub fn set_lagging_max(&self, count: usize) {
-        self.shared.lagging_max.store(count, Relaxed);
     }
 
     /// The neighbours to which it has been asked for a bridge, since this was last asked.

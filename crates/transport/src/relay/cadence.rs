@@ -4,7 +4,7 @@
 //! A relay's own budget does not protect a machine on which all the relays meet, as they do on the witnesses. So each
 //! agent counts its [`Callers`], and tells them. One relay alone is never held back, however large the cluster is.
 
-use super::arrears::Arrears;
+use super::pacing::Awaited;
 use foldhash::HashMap;
 use std::time::{Duration, Instant};
 
@@ -56,8 +56,8 @@ pub struct Cadence {
     pub is_pressing: bool,
     /// How many callers its agent last said that it had.
     pub callers: usize,
-    /// While these hold it, it gets one sweep in the longest gap, so that pings still leave.
-    pub arrears: Arrears,
+    /// Its part in timing the relay's round trips.
+    pub awaited: Awaited,
     /// When it was last written, and when last in a sweep.
     pub(super) written: Instant,
     swept: Instant,
@@ -67,8 +67,8 @@ pub struct Cadence {
 impl Cadence {
     /// That of an uplink which has just been opened.
     pub fn new(now: Instant) -> Cadence {
-        let arrears = Arrears::default();
-        Cadence { is_pressing: false, callers: 0, arrears, written: now, swept: now, next_count: now }
+        let awaited = Awaited::default();
+        Cadence { is_pressing: false, callers: 0, awaited, written: now, swept: now, next_count: now }
     }
 
     /// When to write what waits, given when the next `sweep` may be, and the relay's usual `round_trip`.
@@ -79,14 +79,13 @@ impl Cadence {
         let further_callers = (weight * self.callers.min(CALLERS_MAX)).saturating_sub(UNPACED_CALLERS_MAX);
         let gap = (per_caller * further_callers as u32).min(GAP_MAX);
         // A write between two sweeps must not cost it the second, since every read in that waits for the witnesses.
-        let sweep = sweep.max(self.swept + if self.arrears.is_held() { GAP_MAX } else { gap });
+        let sweep = sweep.max(self.swept + gap);
         if self.is_pressing { sweep.min(self.written + gap.max(PRESSING_GAP)) } else { sweep }
     }
 
     /// Notes that it is being written, and returns whether it should have itself counted with that.
     pub fn write(&mut self, now: Instant, is_in_sweep: bool) -> bool {
         (self.is_pressing, self.written) = (false, now);
-        self.arrears.write(now);
         self.swept = if is_in_sweep { now } else { self.swept };
         let is_due = now >= self.next_count;
         self.next_count = if is_due { now + COUNT_INTERVAL } else { self.next_count };
@@ -97,7 +96,6 @@ impl Cadence {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::relay::arrears::choose_held;
 
     /// So many relays, each within its own budget, have a request for one agent in every millisecond. Returns how many
     /// writes reach that in the second second.
@@ -117,27 +115,6 @@ mod tests {
             }
         }
         writes
-    }
-
-    #[test]
-    fn an_uplink_that_is_held_is_written_only_now_and_then_or_for_a_pressing_request() {
-        const TRIP: Option<Duration> = Some(Duration::from_millis(1));
-        let (start, mut written) = (Instant::now(), Vec::new());
-        let mut slow = Cadence::new(start);
-        for millisecond in 0..300 {
-            let now = start + Duration::from_millis(millisecond);
-            let write = slow.arrears.add_request();
-            slow.is_pressing |= millisecond == 150;
-            if millisecond == 250 {
-                slow.arrears.answer(write);
-            }
-            choose_held(std::iter::once(&mut slow.arrears), 1, TRIP, now);
-            if slow.due(now, TRIP, false) <= now {
-                slow.write(now, true);
-                written.push(millisecond);
-            }
-        }
-        assert_eq!(written, [0, 1, 2, 102, 150, 250, 251, 252]);
     }
 
     #[test]

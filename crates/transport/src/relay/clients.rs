@@ -1,7 +1,7 @@
 //! The relay's side towards the endpoints: it takes their requests, and gives them their responses.
 
 use super::bridge::Bridges;
-use super::pacing::{AMPLE_BYTES, Pacer, RESPONSE_WRITES_PER_SECOND};
+use super::pacing::{AMPLE_BYTES, Pacer, RoundTrip};
 use super::uplink::{Asked, Askers};
 use super::uplinks::Uplinks;
 use super::{UNSENT_BYTES_MAX, goes_on};
@@ -50,7 +50,7 @@ struct Client {
 
 impl Clients {
     pub fn new() -> Clients {
-        let pacer = Pacer::new(RESPONSE_WRITES_PER_SECOND, Instant::now());
+        let pacer = Pacer::for_clients(Instant::now());
         Clients { busy: HashMap::default(), idle: HashMap::default(), pacer }
     }
 
@@ -105,7 +105,7 @@ impl Clients {
     }
 
     /// Writes to those whose time has come, and returns how long the relay may then wait.
-    pub fn send(&mut self, write_weight: u32) -> Duration {
+    pub fn send(&mut self, write_weight: u32, round_trip: &RoundTrip) -> Duration {
         let now = Instant::now();
         let (delay, mut writes) = (self.pacer.delay(now), 0);
         let mut timeout = Duration::MAX;
@@ -127,7 +127,7 @@ impl Clients {
             }
         }
         if delay.is_zero() {
-            self.pacer.record(write_weight * writes, now);
+            self.pacer.record(write_weight * writes, round_trip, now);
         }
         timeout
     }

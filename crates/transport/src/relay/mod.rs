@@ -10,7 +10,6 @@
 //!
 //! Its thread also runs the [bridges](bridge) that other machines have asked for.
 
-pub mod arrears;
 pub mod bridge;
 pub mod cadence;
 mod clients;
@@ -35,8 +34,6 @@ use farline_verbs::Fault;
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use uplinks::Uplinks;
@@ -75,12 +72,11 @@ impl Relay {
         })
     }
 
-    /// Serves the clients that come through `mailbox` until it is closed, and takes each change of `neighbours` and of `lagging_max`.
+    /// Serves the clients that come through `mailbox` until it is closed, and takes each change of `neighbours`.
     pub fn run(
         mut self,
         mailbox: &Mailbox<Connection>,
         neighbours: &Mutex<Option<(Neighbours, Vec<SocketAddr>)>>,
-        lagging_max: &AtomicUsize,
         totals: &Mutex<AgentCounters>,
     ) {
         let mut timeout = Duration::MAX;
@@ -95,7 +91,6 @@ impl Relay {
                 // They have a turn at once, since their first frames may have been read with the end of TLS's handshake.
                 connections.into_iter().for_each(|it| self.clients.adopt(it, &mut self.poller));
             }
-            self.uplinks.lagging_max = lagging_max.load(Relaxed);
             self.receive(looked);
             timeout = self.send();
             *lock(totals) += std::mem::take(&mut self.counters);
@@ -135,7 +130,7 @@ impl Relay {
         let longest = if self.bridges.are_open() { Duration::MAX } else { WATCH_INTERVAL };
         longest
             .min(self.uplinks.send(&mut self.counters))
-            .min(self.clients.send(self.uplinks.grid.write_weight()))
+            .min(self.clients.send(self.uplinks.grid.write_weight(), &self.uplinks.round_trip))
     }
 }
 

@@ -4,19 +4,21 @@
 //! budget, everything leaves at once. Beyond that it writes in *sweeps*: all sockets together, and then
 //! none until the sweep is paid for. A trip to many peers then waits for one moment, not for the last
 //! of many, and the network's own threads wake once for many messages.
+//!
+//! What messages cost shows in how long they take. So a sweep never costs more than a multiple of the usual [`RoundTrip`].
 
 use std::time::{Duration, Instant};
 
 /// For all uplinks together. Each write is answered, and the machine has to answer as many as it sends.
-pub const UPLINK_WRITES_PER_SECOND: u32 = 3_500;
+const UPLINK_WRITES_PER_SECOND: u32 = 3_500;
+const ROUND_TRIPS_PER_SWEEP_MAX: f32 = 6.0;
 /// For all local endpoints together. An endpoint's last outstanding response never waits.
-pub const RESPONSE_WRITES_PER_SECOND: u32 = 3_000;
+const RESPONSE_WRITES_PER_SECOND: u32 = 3_000;
+const ROUND_TRIPS_PER_RESPONSE_MAX: f32 = 0.125;
 /// With this much waiting for a socket, gathering more would save nothing.
 pub const AMPLE_BYTES: usize = 256 << 10;
 /// How far a relay that has been quiet may run ahead of its budget: two rounds to 64 machines.
 const BURST_WRITES: u32 = 128;
-/// On a fast network messages are cheap, so sweeps are at most this many round trips apart.
-const ROUND_TRIPS_PER_SWEEP_MAX: u32 = 6;
 /// Silent peers may leave a sweep's responses wanting for good.
 const TIMING_MAX: Duration = Duration::from_millis(300);
 
@@ -25,18 +27,22 @@ const TIMING_MAX: Duration = Duration::from_millis(300);
 pub struct Pacer {
     /// The time that one write uses up.
     cost: Duration,
+    round_trips_max: f32,
     /// The time up to which the budget has been spent. It is never far in the past.
     spent_until: Instant,
-    round_trip: Option<Duration>,
-    /// When the sweep that is being timed left, and for how many more responses it waits.
-    timing: Option<(Instant, usize)>,
 }
 
 impl Pacer {
-    /// With no writes saved up yet.
-    pub fn new(writes_per_second: u32, now: Instant) -> Pacer {
-        let cost = Duration::from_secs(1) / writes_per_second;
-        Pacer { cost, spent_until: now, round_trip: None, timing: None }
+    /// For a relay's requests, with no writes saved up yet.
+    pub fn for_uplinks(now: Instant) -> Pacer {
+        let cost = Duration::from_secs(1) / UPLINK_WRITES_PER_SECOND;
+        Pacer { cost, round_trips_max: ROUND_TRIPS_PER_SWEEP_MAX, spent_until: now }
+    }
+
+    /// The same for the responses that it passes back.
+    pub fn for_clients(now: Instant) -> Pacer {
+        let cost = Duration::from_secs(1) / RESPONSE_WRITES_PER_SECOND;
+        Pacer { cost, round_trips_max: ROUND_TRIPS_PER_RESPONSE_MAX, spent_until: now }
     }
 
     /// How long it is until the next sweep. Zero means now.
@@ -44,33 +50,56 @@ impl Pacer {
         self.spent_until.saturating_duration_since(now)
     }
 
-    /// How long it usually takes for half of the requests under way to be answered, once that is known.
-    pub fn round_trip(&self) -> Option<Duration> {
-        self.round_trip
-    }
-
     /// Charges a sweep to the budget.
-    pub fn record(&mut self, writes: u32, now: Instant) {
+    pub fn record(&mut self, writes: u32, round_trip: &RoundTrip, now: Instant) {
         let earliest = now.checked_sub(self.cost * BURST_WRITES).unwrap_or(now);
-        let most = self.round_trip.map_or(Duration::MAX, |trip| trip * ROUND_TRIPS_PER_SWEEP_MAX);
+        let most = round_trip.usual.map_or(Duration::MAX, |trip| trip.mul_f32(self.round_trips_max));
         self.spent_until = self.spent_until.max(earliest) + most.min(self.cost * writes);
     }
+}
 
-    /// Times a sweep that has left `outstanding` requests under way, unless one is being timed. Those on uplinks
-    /// that are [held](super::arrears) are to be left out, or one stalled agent would space the sweeps to all the others.
-    pub fn time(&mut self, outstanding: usize, now: Instant) {
-        self.timing.take_if(|(left, _)| now > *left + TIMING_MAX);
-        self.timing = self.timing.or((outstanding > 0).then_some((now, outstanding.div_ceil(2))));
+/// How long it takes until half of the uplinks that owe answers have given them all. Each counts once, however much
+/// has piled up on it, so a stalled agent does not space the sweeps to the others.
+#[derive(Debug, Default)]
+pub struct RoundTrip {
+    usual: Option<Duration>,
+    /// When the sweep that is being timed left, and for how many more uplinks it waits.
+    timing: Option<(Instant, usize)>,
+}
+
+/// How many answers the sweep that is being timed still awaits on one uplink.
+#[derive(Debug, Default)]
+pub struct Awaited(usize);
+
+impl RoundTrip {
+    /// Once that is known.
+    pub fn usual(&self) -> Option<Duration> {
+        self.usual
     }
 
-    /// Notes answers that have come, which may end the timing of a sweep.
-    pub fn count_responses(&mut self, responses: usize, now: Instant) {
-        let Some((left, wanted)) = &mut self.timing else { return };
-        *wanted = wanted.saturating_sub(responses);
-        if *wanted == 0 {
-            let trip = now - *left;
-            self.round_trip = Some((7 * self.round_trip.unwrap_or(trip) + trip) / 8);
-            self.timing = None;
+    /// Times a sweep, unless one is being timed. Each of the `uplinks` comes with how many answers it is owed.
+    pub fn time<'a>(&mut self, uplinks: impl Iterator<Item = (&'a mut Awaited, usize)>, now: Instant) {
+        if self.timing.is_none_or(|(left, _)| now > left + TIMING_MAX) {
+            let mut owing = 0usize;
+            for (awaited, owed) in uplinks {
+                *awaited = Awaited(owed);
+                owing += usize::from(owed > 0);
+            }
+            self.timing = (owing > 0).then_some((now, owing.div_ceil(2)));
+        }
+    }
+
+    /// Notes so many `answers` on one uplink, which may end the timing.
+    pub fn count(&mut self, Awaited(awaited): &mut Awaited, answers: usize, now: Instant) {
+        let is_last = (1..=answers).contains(awaited);
+        *awaited = awaited.saturating_sub(answers);
+        if is_last && let Some((left, wanted)) = &mut self.timing {
+            *wanted -= 1;
+            if *wanted == 0 {
+                let trip = now - *left;
+                self.usual = Some((7 * self.usual.unwrap_or(trip) + trip) / 8);
+                self.timing = None;
+            }
         }
     }
 }
@@ -79,18 +108,20 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Offers 63 sockets something every `interval` for a second, and answers after `round_trip`.
+    /// Offers 63 sockets something every `interval` for a second. All answer after `trip`, but for one that never does.
     /// Returns the sweeps made, and the offers that had to wait.
-    fn offer(interval: Duration, round_trip: Duration) -> (u32, u32) {
+    fn offer(interval: Duration, trip: Duration) -> (u32, u32) {
         let start = Instant::now();
-        let mut pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, start);
-        let (mut sweeps, mut waits) = (0, 0);
+        let (mut pacer, mut round_trip) = (Pacer::for_uplinks(start), RoundTrip::default());
+        let (mut sweeps, mut waits, mut uplinks) = (0, 0, [(); 63].map(|()| Awaited::default()));
         for step in 1..=Duration::from_secs(1).div_duration_f64(interval) as u32 {
             let now = start + interval * step;
             if pacer.delay(now).is_zero() {
-                pacer.record(63, now);
-                pacer.time(63, now);
-                pacer.count_responses(63, now + round_trip);
+                pacer.record(63, &round_trip, now);
+                round_trip.time(uplinks.iter_mut().zip([1000].into_iter().chain([2; 62])), now);
+                uplinks[1..].iter_mut().for_each(|it| round_trip.count(it, 1, now));
+                uplinks[1..].iter_mut().for_each(|it| round_trip.count(it, 1, now + trip));
+                assert_eq!(round_trip.usual(), Some(trip));
                 sweeps += 1;
             } else {
                 waits += 1;
@@ -101,18 +132,18 @@ mod tests {
 
     #[test]
     fn a_light_load_never_waits() {
-        assert_eq!(offer(Duration::from_millis(20), Duration::from_millis(5)), (50, 0));
+        assert_eq!(offer(Duration::from_millis(20), Duration::from_millis(10)), (50, 0));
     }
 
     #[test]
     fn a_heavy_load_is_held_near_the_budget() {
-        let writes = 63 * offer(Duration::from_micros(20), Duration::from_millis(5)).0;
+        let writes = 63 * offer(Duration::from_micros(20), Duration::from_millis(10)).0;
         assert!(writes.abs_diff(UPLINK_WRITES_PER_SECOND) < UPLINK_WRITES_PER_SECOND / 10, "{writes}");
     }
 
     #[test]
     fn a_fast_network_is_not_held_to_the_budget() {
         let sweeps = offer(Duration::from_micros(20), Duration::from_micros(200)).0;
-        assert!((800..900).contains(&sweeps), "{sweeps}");
+        assert!((4800.0..5400.0).contains(&(sweeps as f32 * ROUND_TRIPS_PER_SWEEP_MAX)), "{sweeps}");
     }
 }

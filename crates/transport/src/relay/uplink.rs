@@ -1,7 +1,6 @@
 //! One uplink: to an agent, or to a [gateway](super::grid), for which this relay is a client like any other.
 
 use super::UNSENT_BYTES_MAX;
-use super::arrears::WriteNumber;
 use super::cadence::Cadence;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
@@ -33,8 +32,8 @@ pub struct Asked {
 pub struct Uplink {
     pub link: Link,
     pub cadence: Cadence,
-    /// By their numbers on the uplink. One that the agent itself is to answer has the write that took it.
-    pub outstanding: HashMap<u64, (Asked, Option<WriteNumber>)>,
+    /// By their numbers on the uplink.
+    pub outstanding: HashMap<u64, Asked>,
     last_number: u64,
     /// To an agent: the queue that the last request belonged to.
     queue: Option<QueueName>,
@@ -87,17 +86,14 @@ impl Uplink {
     pub fn pass_on(&mut self, asked: Asked, peer: u16, body: &[u64]) {
         self.last_number += 1;
         self.link.outbound().push(Header { tag: self.last_number, peer, ..asked.header }, body);
-        // An RPC waits for the node, and a gateway's answer for some other agent.
-        let is_prompt = asked.header.kind == Header::REQUEST && !self.is_to_gateway();
-        self.outstanding
-            .insert(self.last_number, (asked, is_prompt.then(|| self.cadence.arrears.add_request())));
+        self.outstanding.insert(self.last_number, asked);
         self.cadence.is_pressing |= asked.header.tag & Tag::PRESSING != 0;
     }
 
     /// Ends all that it carries to `agent`.
     pub fn abandon(&mut self, agent: SocketAddr, clients: &mut impl Askers) {
-        let abandoned = self.outstanding.extract_if(|_, (asked, _)| asked.agent == agent);
-        abandoned.for_each(|(_, (asked, _))| clients.answer(asked.asker, None));
+        let abandoned = self.outstanding.extract_if(|_, asked| asked.agent == agent);
+        abandoned.for_each(|(_, asked)| clients.answer(asked.asker, None));
         self.peers.retain(|_, (_, address)| *address != agent);
     }
 
@@ -114,8 +110,7 @@ impl Uplink {
             match header.kind {
                 frame::RESPONSE | frame::RPC_RESPONSE | frame::ECHO => {
                     match self.outstanding.remove(&header.tag) {
-                        Some((Asked { asker, header: Header { tag, peer, .. }, .. }, write)) => {
-                            write.into_iter().for_each(|write| self.cadence.arrears.answer(write));
+                        Some(Asked { asker, header: Header { tag, peer, .. }, .. }) => {
                             clients.answer(asker, Some((Header { tag, peer, ..header }, body)));
                         }
                         None if is_to_gateway => {}

@@ -1,8 +1,7 @@
 //! The relay's side towards the agents: its uplinks, and the sweeps in which they are written.
 
-use super::arrears::choose_held;
 use super::grid::Grid;
-use super::pacing::{AMPLE_BYTES, Pacer, UPLINK_WRITES_PER_SECOND};
+use super::pacing::{AMPLE_BYTES, Pacer, RoundTrip};
 use super::uplink::{Askers, Uplink};
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
@@ -26,8 +25,7 @@ type End = (SocketAddr, Purpose, bool);
 pub struct Uplinks {
     pub finder: PathFinder,
     pub grid: Grid,
-    /// How many slow agents the cluster can go round.
-    pub lagging_max: usize,
+    pub round_trip: RoundTrip,
     open: HashMap<End, Uplink>,
     /// Uplinks that have failed, and agents that are lost to their queues, whose clients are yet to be told.
     failed: Vec<(End, Fault)>,
@@ -39,9 +37,9 @@ pub struct Uplinks {
 
 impl Uplinks {
     pub fn new(finder: PathFinder) -> Uplinks {
-        let pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now());
-        let (grid, open, failed, lost) = Default::default();
-        Uplinks { finder, grid, lagging_max: 0, open, failed, lost, pacer, name: fastrand::u64(..) }
+        let pacer = Pacer::for_uplinks(Instant::now());
+        let (grid, round_trip, open, failed, lost) = Default::default();
+        Uplinks { finder, grid, round_trip, open, failed, lost, pacer, name: fastrand::u64(..) }
     }
 
     pub fn set_neighbours(&mut self, neighbours: Neighbours, busy: &[SocketAddr]) {
@@ -77,16 +75,17 @@ impl Uplinks {
 
     /// Passes responses back.
     pub fn turn(&mut self, poller: &Poller, looked: Instant, clients: &mut impl Askers) {
-        let outstanding = self.outstanding();
+        let now = Instant::now();
         for (&end, uplink) in &mut self.open {
+            let owed = uplink.outstanding.len();
             let turned = uplink.turn(poller.found(uplink.link.connection()), looked, clients, &mut self.lost);
+            self.round_trip.count(&mut uplink.cadence.awaited, owed - uplink.outstanding.len(), now);
             if let Err(fault) = turned.and_then(|()| self.finder.watch(&uplink.link, true, looked)) {
                 self.failed.push((end, fault));
             } else if end.1 == Purpose::Relay && self.grid.leaves_gateway(uplink.link.quiet_for(looked)) {
                 self.failed.push((end, broken(end.0, "it is silent")));
             }
         }
-        self.pacer.count_responses(outstanding - self.outstanding(), Instant::now());
     }
 
     /// Breaks the queues of those that have failed, and goes on with their successors, if they have any.
@@ -113,7 +112,7 @@ impl Uplinks {
     pub fn review_ways(&mut self, looked: Instant, clients: &mut impl Askers) {
         if self.grid.is_review_due(looked) {
             let outstanding = self.open.values().flat_map(|uplink| uplink.outstanding.values());
-            for agent in self.grid.review(looked, &outstanding.map(|(asked, _)| asked.agent).collect()) {
+            for agent in self.grid.review(looked, &outstanding.map(|asked| asked.agent).collect()) {
                 self.break_queues(agent, &broken(agent, "it is to be reached another way"), clients);
             }
         }
@@ -131,7 +130,7 @@ impl Uplinks {
 
     fn replace(&mut self, end: End, clients: &mut impl Askers) {
         if let Some(Uplink { link, outstanding, .. }) = self.open.remove(&end) {
-            outstanding.into_values().for_each(|(asked, _)| clients.answer(asked.asker, None));
+            outstanding.into_values().for_each(|asked| clients.answer(asked.asker, None));
             self.open.extend(self.finder.successor(link).map(|link| (end, Uplink::new(link))));
         }
     }
@@ -149,12 +148,10 @@ impl Uplinks {
         if self.open.values().any(|uplink| uplink.link.is_held()) {
             timeout = DIRECT_GAP;
         }
-        let arrears = self.open.values_mut().map(|uplink| &mut uplink.cadence.arrears);
-        choose_held(arrears, self.lagging_max, self.pacer.round_trip(), now);
         for uplink in self.open.values_mut().filter(|uplink| uplink.link.can_send()) {
             let delay = uplink
                 .cadence
-                .due(now + delay, self.pacer.round_trip(), self.grid.is_formed())
+                .due(now + delay, self.round_trip.usual(), self.grid.is_formed())
                 .saturating_duration_since(now);
             if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
                 if uplink.cadence.write(now, is_sweep) {
@@ -168,15 +165,11 @@ impl Uplinks {
         }
         counters.uplink_writes += u64::from(writes);
         if is_sweep && writes > 0 {
-            self.pacer.record(self.grid.write_weight() * writes, now);
-            let prompt = self.open.values().filter(|uplink| !uplink.cadence.arrears.is_held());
-            self.pacer.time(prompt.map(|uplink| uplink.outstanding.len()).sum(), now);
+            self.pacer.record(self.grid.write_weight() * writes, &self.round_trip, now);
+            self.round_trip
+                .time(self.open.values_mut().map(|it| (&mut it.cadence.awaited, it.outstanding.len())), now);
         }
         timeout
-    }
-
-    fn outstanding(&self) -> usize {
-        self.open.values().map(|uplink| uplink.outstanding.len()).sum()
     }
 
     /// The uplink that leads to `agent`, opened if need be, unless that has just failed. A request that `has_come_far`,
@@ -245,39 +238,6 @@ mod tests {
     }
 
     #[test]
-    fn an_agent_whose_answers_stay_away_is_held_until_they_come_and_is_not_timed() {
-        let secret = Secret::generate();
-        let agents = [(); 2].map(|()| start_agent(&secret));
-        let mut relay = Uplinks::new(PathFinder::new(secret, Default::default()));
-        relay.lagging_max = 1;
-        for address in agents.iter().map(Agent::address) {
-            leaves(&mut relay, address, 1);
-            await_responses(relay.to(address, false, false).unwrap());
-        }
-        // A round trip of no time at all, so that no delay of the test's own can change the outcome.
-        let forget_timing = |relay: &mut Uplinks| {
-            let now = Instant::now();
-            relay.pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, now);
-            relay.pacer.time(1, now);
-            relay.pacer.count_responses(1, now);
-        };
-        let is_held =
-            |relay: &mut Uplinks, address| relay.to(address, false, false).unwrap().cadence.arrears.is_held();
-        let [slow, other] = [0, 1].map(|it| agents[it].address());
-        forget_timing(&mut relay);
-        assert!((0..3).all(|tag| leaves(&mut relay, slow, tag)) && !is_held(&mut relay, slow));
-
-        forget_timing(&mut relay);
-        assert!(leaves(&mut relay, other, 1) && is_held(&mut relay, slow));
-        relay.pacer.count_responses(1, Instant::now() + WATCH_INTERVAL);
-        assert!(relay.pacer.round_trip() > Some(Duration::ZERO), "the other's one answer ends the timing");
-
-        await_responses(relay.to(slow, false, false).unwrap());
-        forget_timing(&mut relay);
-        assert!(leaves(&mut relay, slow, 4) && !is_held(&mut relay, slow));
-    }
-
-    #[test]
     fn only_a_pressing_request_leaves_between_sweeps_and_only_after_a_gap() {
         const HOUR: Duration = Duration::from_secs(3600);
         let secret = Secret::generate();
@@ -288,7 +248,7 @@ mod tests {
         await_responses(relay.to(address, false, false).unwrap());
 
         // Each time is set so that no delay of the test's own can change the outcome.
-        relay.pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now() + HOUR);
+        relay.pacer = Pacer::for_uplinks(Instant::now() + HOUR);
         let mut leaves_if_written = |written, tag| {
             relay.to(address, false, false).unwrap().cadence.written = written;
             leaves(&mut relay, address, tag)

@@ -98,7 +98,6 @@ fn a_silent_peer_fails_only_its_own_requests() {
 fn a_frozen_peer_with_full_sockets_holds_up_no_other_and_then_gets_all_in_order() {
     const ROUNDS: u64 = 40;
     let nodes = [(); 8].map(|()| Node::start(Disorder::Mild));
-    nodes[0].agent.set_lagging_max(2);
     let noise = Vec::from_iter(std::iter::repeat_with(|| fastrand::u64(..)).take(50_000));
     for relay in [None, Some(nodes[0].address())] {
         eventually("the others are answered while it is frozen", || {
