@@ -6,6 +6,7 @@
 //! goes round by a *bridge* on another machine, or between two nodes by a client's [`Ferry`]. [`paths`] decides which.
 
 mod agent;
+mod bulk;
 mod checksum;
 mod connection;
 mod denials;

@@ -35,6 +35,7 @@ const GATHER: u64 = 4;
 const FENCE: u64 = 1 << 8;
 /// A GATHER's line numbers take half a word each.
 const NARROW: u64 = 1 << 9;
+const BULK: u64 = 1 << 10;
 
 /// An agent, as numbered by one [`Outbox`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -172,7 +173,7 @@ impl Outbox {
         self.peers.note_use(peer);
         let start = self.frames.len();
         self.frames.extend(Header { body_words: 0, kind, peer: peer.0, tag: tag.0, key: key.0 }.words());
-        WorkRequest { frames: &mut self.frames, start, fence: 0 }
+        WorkRequest { frames: &mut self.frames, start, flags: 0 }
     }
 
     /// Whether nothing is waiting.
@@ -202,13 +203,21 @@ impl Outbox {
 pub struct WorkRequest<'a> {
     frames: &'a mut Vec<u64>,
     start: usize,
-    fence: u64,
+    /// For the next verb.
+    flags: u64,
 }
 
 impl WorkRequest<'_> {
     /// Keeps the next verb from overtaking the READs before it.
     pub fn fence(&mut self) -> &mut Self {
-        self.fence = FENCE;
+        self.flags |= FENCE;
+        self
+    }
+
+    /// Before its first verb, puts it in a lower class. The agent serves it only as fast as adds little delay to all else
+    /// that its machine sends, and the requests behind it on its queue wait with it.
+    pub fn bulk(&mut self) -> &mut Self {
+        self.flags |= BULK;
         self
     }
 
@@ -234,7 +243,7 @@ impl WorkRequest<'_> {
         let all_bits = offsets.iter().fold(0, |all, offset| all | offset);
         assert!(all_bits.is_multiple_of(LINE_BYTES), "a block starts a line");
         let is_narrow = u32::try_from(all_bits / LINE_BYTES).is_ok();
-        let flags = std::mem::take(&mut self.fence) | if is_narrow { NARROW } else { 0 };
+        let flags = std::mem::take(&mut self.flags) | if is_narrow { NARROW } else { 0 };
         let sizes = wanted.len() as u64 | (offsets.len() as u64) << 32;
         self.frames.extend([GATHER | flags | u64::from(region.0) << 32, sizes]);
         self.frames.extend(Chain::encode(chain));
@@ -293,7 +302,7 @@ impl WorkRequest<'_> {
         offsets: impl IntoIterator<Item = u64>,
     ) -> &mut Self {
         let heading = self.frames.len();
-        self.frames.extend([code | self.fence | u64::from(region.0) << 32, words as u64]);
+        self.frames.extend([code | self.flags | u64::from(region.0) << 32, words as u64]);
         self.frames.extend_from_slice(operands);
         self.frames.extend(offsets);
         match self.frames.len() - heading - 2 - operands.len() {
@@ -301,7 +310,7 @@ impl WorkRequest<'_> {
             0 => self.frames.truncate(heading),
             count => {
                 self.frames[heading + 1] |= (count as u64) << 32;
-                self.fence = 0;
+                self.flags = 0;
             }
         }
         self
@@ -366,6 +375,11 @@ impl Action<'_> {
             Action::Gather(gather) => gather.wanted_words() * gather.count() + 1,
         }
     }
+}
+
+/// Whether the request with this body is [bulk](WorkRequest::bulk).
+pub fn is_bulk(body: &[u64]) -> bool {
+    body.first().is_some_and(|word| word & BULK != 0)
 }
 
 /// Parses the body of a request, which may be garbage. It ends after the first error.

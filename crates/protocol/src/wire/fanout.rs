@@ -5,6 +5,8 @@ use crate::model::table::Place;
 
 /// Keeps one response short enough that others can pass between two of them.
 const PART_WORDS_MAX: usize = 32 << 10;
+/// The same for a bulk request. On a link of 400 Mbit/s it takes two thirds of a millisecond.
+const BULK_WORDS_MAX: usize = 4 << 10;
 
 /// The records that go in one request.
 #[derive(Debug, Default)]
@@ -22,6 +24,8 @@ pub struct Part {
 /// Its buffers are kept from one use to the next.
 #[derive(Debug, Default)]
 pub struct Fanout {
+    /// Whether its long parts are to be sent as bulk.
+    pub has_bulk: bool,
     parts: Vec<Part>,
     used: usize,
     /// For each table seen, and each member, the part that is being filled, or an index that no part has.
@@ -37,6 +41,10 @@ impl Fanout {
     /// Further records go in new parts.
     pub fn close_parts(&mut self) {
         self.filling.clear();
+    }
+
+    pub fn is_bulk(&self, part: &Part) -> bool {
+        self.has_bulk && part.items.len() * part.slot_words >= BULK_WORDS_MAX / 8
     }
 
     pub fn parts(&self) -> &[Part] {
@@ -55,12 +63,20 @@ impl Fanout {
             self.filling.push((place.table, Vec::new()));
             self.filling.len() - 1
         });
-        OfTable { parts: &mut self.parts, used: &mut self.used, filling: &mut self.filling[row].1, place }
+        let words_max = if self.has_bulk { BULK_WORDS_MAX } else { PART_WORDS_MAX };
+        OfTable {
+            words_max,
+            parts: &mut self.parts,
+            used: &mut self.used,
+            filling: &mut self.filling[row].1,
+            place,
+        }
     }
 }
 
 #[derive(Debug)]
 pub struct OfTable<'a> {
+    words_max: usize,
     parts: &'a mut Vec<Part>,
     used: &'a mut usize,
     filling: &'a mut Vec<u32>,
@@ -72,7 +88,7 @@ impl OfTable<'_> {
     pub fn push(&mut self, member: MemberIndex, offset: u64, item: u32) {
         let index = self.filling.get(member.index()).map_or(usize::MAX, |&index| index as usize);
         let part = match self.parts.get_mut(index) {
-            Some(part) if part.items.len() * part.slot_words < PART_WORDS_MAX => part,
+            Some(part) if part.items.len() * part.slot_words < self.words_max => part,
             _ => self.start_part(member),
         };
         part.offsets.push(offset);

@@ -1,14 +1,16 @@
 //! Carries out one request, with the order that the fabric promises and no more.
 
+use super::Shared;
 use super::check::{Target, check};
 use super::held::Held;
 use super::lines::{LateLine, Lines};
 use super::pass::{Access, Pass};
 use crate::connection::Outbound;
+use crate::frame;
 use crate::frame::Stride;
-use crate::{Disorder, frame};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{Fault, Key};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// One serving thread's means of carrying out requests.
@@ -16,9 +18,10 @@ use std::time::{Duration, Instant};
 pub struct Executor {
     pub lines: Lines,
     targets: Vec<Target>,
+    shared: Arc<Shared>,
 }
 
-/// A request that waits, either for held WRITEs or with only its late lines left. Its queue waits with it and
+/// A request that waits: for its turn as bulk, for held WRITEs, or with only its late lines left. Its queue waits with it and
 /// the others are served, so they come between even on an agent with one thread.
 #[derive(Debug)]
 pub struct Suspended {
@@ -37,6 +40,7 @@ pub struct Suspended {
 #[derive(Clone, Copy, Debug)]
 struct Progress {
     verbs_done: usize,
+    bulk_turn: Option<Instant>,
     hold: Option<Duration>,
     park: Option<Duration>,
 }
@@ -48,8 +52,8 @@ enum Stop {
 }
 
 impl Executor {
-    pub fn new(disorder: Disorder) -> Executor {
-        Executor { lines: Lines::new(disorder), targets: Vec::new() }
+    pub fn new(shared: Arc<Shared>) -> Executor {
+        Executor { lines: Lines::new(shared.options.disorder), targets: Vec::new(), shared }
     }
 
     /// Carries out the request in `body`, and queues its response or its fault, unless it has to wait.
@@ -62,11 +66,14 @@ impl Executor {
         outbound: &mut Outbound,
     ) -> Option<Suspended> {
         self.lines.begin();
-        let progress = Progress { verbs_done: 0, hold: self.lines.dice.hold(), park: self.lines.dice.park() };
+        let (hold, park) = (self.lines.dice.hold(), self.lines.dice.park());
         let header = frame::header(frame::RESPONSE, header.peer, header.tag);
         let served = access.enter().map_err(Stop::Refused).and_then(|pass| {
             let (response_words, stride) =
                 check(body, &pass.registry, &mut self.targets).map_err(Stop::Refused)?;
+            let bulk_turn =
+                outbox::is_bulk(body).then(|| self.shared.take_bulk_turn(response_words)).flatten();
+            let progress = Progress { verbs_done: 0, bulk_turn, hold, park };
             let header = Header { key: Stride::key(stride), ..header };
             outbound.push_with(header, response_words, |response| {
                 self.proceed(pass, (header, body), progress, held, response)
@@ -150,7 +157,10 @@ impl Executor {
         held: &mut Held,
         response: &mut [u64],
     ) -> Result<Option<Instant>, Fault> {
-        let Executor { lines, targets } = self;
+        if progress.bulk_turn.is_some() {
+            return Ok(progress.bulk_turn.take());
+        }
+        let Executor { lines, targets, .. } = self;
         lines.all_late = progress.park.is_some();
         let (mut onward_index, mut end, mut is_gather) = (0, 0, false);
         for (index, verb) in outbox::parse(body).flatten().enumerate() {

@@ -17,6 +17,7 @@ mod server;
 pub use counters::AgentCounters;
 pub use rpc::Rpc;
 
+use crate::bulk::Meter;
 use crate::connection::Connection;
 use crate::ferry::Offers;
 use crate::machine::CallPacer;
@@ -36,6 +37,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 /// How to run an [`Agent`].
 #[derive(Clone, Debug)]
@@ -67,6 +69,7 @@ struct Shared {
     lineages: Lineages,
     rpcs: Mutex<Rpcs>,
     callers: Mutex<Callers>,
+    meter: Arc<Mutex<Meter>>,
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
     /// Those that the relay has yet to take over.
@@ -78,6 +81,17 @@ struct Shared {
     counters: Mutex<AgentCounters>,
     /// Each letter has all the members that are to be called back.
     acceptor_mailbox: Mailbox<Vec<SocketAddr>>,
+}
+
+impl Shared {
+    /// When a bulk request with a response of so many words may be served.
+    fn take_bulk_turn(&self, words: usize) -> Option<Instant> {
+        let (mut meter, now) = (lock(&self.meter), Instant::now());
+        if !meter.needs_echoes(now) {
+            self.relay_mailbox.waker.wake();
+        }
+        Some(meter.take_turn(8 * words, now)).filter(|&turn| turn > now)
+    }
 }
 
 impl Agent {
@@ -98,6 +112,7 @@ impl Agent {
             lineages: Lineages::default(),
             rpcs: Mutex::default(),
             callers: Mutex::default(),
+            meter: Arc::new(Mutex::new(Meter::new(Instant::now()))),
             relay_mailbox: Mailbox::new()?,
             neighbours: Mutex::default(),
             offers: Offers::default(),
@@ -123,6 +138,7 @@ impl Agent {
             finder,
             shared.sought.clone(),
             shared.reverse_connections.clone(),
+            shared.meter.clone(),
             &shared.relay_mailbox.waker,
         )?;
         agent.spawn("agent-relay".into(), move || {

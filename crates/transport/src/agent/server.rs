@@ -122,7 +122,7 @@ impl Server {
         let poll = Poll::new()?;
         let waker = handle.mailbox.waker.descriptor().as_raw_fd();
         poll.registry().register(&mut SourceFd(&waker), MAILBOX, Interest::READABLE)?;
-        let worker = Worker { executor: Executor::new(shared.options.disorder), shared, handle };
+        let worker = Worker { executor: Executor::new(shared.clone()), shared, handle };
         Ok(Server {
             poll,
             links: HashMap::default(),

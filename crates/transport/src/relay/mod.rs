@@ -13,6 +13,7 @@
 pub mod bridge;
 pub mod cadence;
 mod clients;
+mod echoes;
 pub mod grid;
 pub mod pacing;
 mod uplink;
@@ -21,6 +22,7 @@ mod uplinks;
 pub use clients::ALIVE_INTERVAL;
 
 use crate::AgentCounters;
+use crate::bulk::Meter;
 use crate::connection::Connection;
 use crate::path_finder::PathFinder;
 use crate::paths::Neighbours;
@@ -30,6 +32,7 @@ use crate::reverse_connections::Waiting;
 use crate::waker::{Mailbox, Waker, lock};
 use bridge::Bridges;
 use clients::Clients;
+use echoes::Echoes;
 use farline_verbs::Fault;
 use std::collections::BTreeSet;
 use std::io;
@@ -50,6 +53,7 @@ pub struct Relay {
     clients: Clients,
     uplinks: Uplinks,
     bridges: Bridges,
+    echoes: Echoes,
     sought: Sought,
     counters: AgentCounters,
 }
@@ -60,6 +64,7 @@ impl Relay {
         finder: PathFinder,
         sought: Sought,
         reverse_connections: Waiting,
+        meter: Arc<Mutex<Meter>>,
         waker: &Waker,
     ) -> io::Result<Relay> {
         Ok(Relay {
@@ -67,6 +72,7 @@ impl Relay {
             clients: Clients::new(),
             bridges: Bridges::new(finder.secret.clone(), reverse_connections),
             uplinks: Uplinks::new(finder),
+            echoes: Echoes::new(meter),
             sought,
             counters: AgentCounters::default(),
         })
@@ -107,7 +113,7 @@ impl Relay {
 
     /// Acts on what the wait has found. `looked` is a time before it.
     fn receive(&mut self, looked: Instant) {
-        let Relay { poller, clients, uplinks, bridges, sought, counters } = self;
+        let Relay { poller, clients, uplinks, bridges, sought, counters, .. } = self;
         uplinks.finder.turn(|probe| poller.found(probe.connection()), looked);
         uplinks.turn(poller, looked, clients);
         uplinks.replace_failed(clients);
@@ -129,6 +135,7 @@ impl Relay {
     fn send(&mut self) -> Duration {
         let longest = if self.bridges.are_open() { Duration::MAX } else { WATCH_INTERVAL };
         longest
+            .min(self.echoes.turn(self.uplinks.others()))
             .min(self.uplinks.send(&mut self.counters))
             .min(self.clients.send(self.uplinks.grid.write_weight(), &self.uplinks.round_trip))
     }

@@ -12,7 +12,7 @@ use farline_verbs::Fault;
 use farline_verbs::outbox::{Header, Tag};
 use foldhash::HashMap;
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// Those whose requests the uplinks carry.
 pub trait Askers {
@@ -40,6 +40,9 @@ pub struct Uplink {
     /// To a gateway: what that knows each unbroken queue by, and where it leads. No number is used twice.
     peers: HashMap<QueueName, (u16, SocketAddr)>,
     last_peer: u16,
+    /// When the relay's own [echo](super::echoes) left, if that is under way, and the same for the last with the time it took.
+    pub echo_sent: Option<Instant>,
+    pub echoed: Option<(Instant, Duration)>,
 }
 
 impl Uplink {
@@ -49,7 +52,17 @@ impl Uplink {
             link.outbound().push(frame::header(frame::CALLERS, 0, 0), &[]);
         }
         let (cadence, (outstanding, peers)) = (Cadence::new(Instant::now()), Default::default());
-        Uplink { link, cadence, outstanding, last_number: 0, queue: None, peers, last_peer: 0 }
+        Uplink {
+            link,
+            cadence,
+            outstanding,
+            last_number: 0,
+            queue: None,
+            peers,
+            last_peer: 0,
+            echo_sent: None,
+            echoed: None,
+        }
     }
 
     fn is_to_gateway(&self) -> bool {
@@ -90,6 +103,13 @@ impl Uplink {
         self.cadence.is_pressing |= asked.header.tag & Tag::PRESSING != 0;
     }
 
+    /// No request has its number.
+    pub fn send_echo(&mut self) {
+        self.link.outbound().push(frame::header(frame::ECHO, 0, 0), &[]);
+        self.link.send();
+        self.echo_sent = Some(Instant::now());
+    }
+
     /// Ends all that it carries to `agent`.
     pub fn abandon(&mut self, agent: SocketAddr, clients: &mut impl Askers) {
         let abandoned = self.outstanding.extract_if(|_, asked| asked.agent == agent);
@@ -108,6 +128,9 @@ impl Uplink {
         let is_to_gateway = self.is_to_gateway();
         self.link.turn(readiness, |header, body| {
             match header.kind {
+                frame::ECHO if header.tag == 0 => {
+                    self.echoed = self.echo_sent.take().map(|it| (it, it.elapsed()))
+                }
                 frame::RESPONSE | frame::RPC_RESPONSE | frame::ECHO => {
                     match self.outstanding.remove(&header.tag) {
                         Some(Asked { asker, header: Header { tag, peer, .. }, .. }) => {

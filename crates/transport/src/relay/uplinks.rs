@@ -73,6 +73,12 @@ impl Uplinks {
         own.chain(self.finder.table.probes())
     }
 
+    /// Those that lead straight to other machines.
+    pub fn others(&mut self) -> impl Iterator<Item = &mut Uplink> {
+        let own = self.finder.table.local_agent;
+        self.open.values_mut().filter(move |it| is_straight(&it.link) && Some(it.link.address()) != own)
+    }
+
     /// Passes responses back.
     pub fn turn(&mut self, poller: &Poller, looked: Instant, clients: &mut impl Askers) {
         let now = Instant::now();

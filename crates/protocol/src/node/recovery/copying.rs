@@ -31,6 +31,9 @@ use std::time::Duration;
 /// How long a copy runs between two interludes. With a full log, updates wait for the next.
 const INTERLUDE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// With no cut for so long, nobody is waiting behind a copy.
+const UPDATES_APART_MAX: Duration = Duration::from_millis(100);
+
 /// The parts of a READ's tags. A READ of one word goes just ahead of the slots, to time the trip.
 const SLOTS: usize = 0;
 const SCOUT: usize = 1;
@@ -62,6 +65,8 @@ pub struct Copier {
     sent_at: Time,
     scouted_at: Time,
     answered_at: Time,
+    /// The last cut that it has seen applied, and since when.
+    last_cut: (CutNumber, Time),
     run: Option<Run>,
     /// Its READs come between two runs, as interludes do, so a long way back keeps no log.
     carrier: Carrier,
@@ -91,6 +96,7 @@ impl Copier {
             sent_at: Time::ZERO,
             scouted_at: Time::ZERO,
             answered_at: Time::ZERO,
+            last_cut: Default::default(),
             run: None,
             carrier: Carrier::default(),
             serial: None,
@@ -175,11 +181,12 @@ impl Copier {
                 )
                 .is_some()
             {
-                self.pace.note(
-                    self.source,
-                    self.scouted_at - self.sent_at,
-                    self.answered_at - self.scouted_at,
-                );
+                if std::mem::replace(&mut self.last_cut.0, metadata.cut) != metadata.cut {
+                    self.last_cut.1 = shared.now;
+                }
+                let times = [self.scouted_at - self.sent_at, self.answered_at - self.scouted_at];
+                let is_beside_updates = shared.now < self.last_cut.1 + UPDATES_APART_MAX;
+                self.next_try = self.answered_at + self.pace.note(self.source, times, is_beside_updates);
                 let next = source_in_turn(role, shard, self.turn + 1);
                 self.turn += usize::from(self.pace.time_of(next) < self.pace.time_of(self.source));
                 self.waiting_since = None;

@@ -2,6 +2,8 @@
 //!
 //! A READ's time is its *trip*, which costs nobody else anything, and the *transfer* of its bytes, behind which other traffic
 //! waits. Only a long transfer is a reason to ask for less. A long trip is one to ask for more, or to ask another.
+//!
+//! While updates are being made, a copy keeps its transfers short and leaves the link idle for most of the time.
 
 use crate::model::ids::MemberIndex;
 use crate::timing::COPY_READ_TIME;
@@ -11,6 +13,9 @@ use std::time::Duration;
 /// A READ shrinks to this share of its usual size, and grows to so many times that.
 const SHRINKING_MAX: u64 = 8;
 const GROWTH_MAX: u64 = 4;
+/// Beside updates, a transfer may take this long, or half a trip. The next begins so many times its length after it did.
+const SHORT_TRANSFER: Duration = Duration::from_millis(2);
+const TRANSFERS_APART: u32 = 4;
 /// What a source is expected to take until it has been tried.
 const UNTRIED: Duration = Duration::from_millis(20);
 
@@ -35,16 +40,28 @@ impl Pace {
 
     /// Keeps the transfers within what the failure detector allows for. Beyond the usual size they leave the link idle for
     /// half of the time.
-    pub fn note(&mut self, source: MemberIndex, trip: Duration, transfer: Duration) {
+    /// Returns how long the copy is to rest.
+    pub fn note(
+        &mut self,
+        source: MemberIndex,
+        [trip, transfer]: [Duration; 2],
+        is_beside_updates: bool,
+    ) -> Duration {
         let usual = trip + transfer.mul_f64(self.usual_bytes as f64 / self.bytes as f64);
         self.times.insert(source, (3 * self.time_of(source) + usual) / 4);
-        let allowed =
-            |bytes| if bytes > self.usual_bytes { COPY_READ_TIME.min(trip) } else { COPY_READ_TIME };
+        let allowed = |bytes| match bytes > self.usual_bytes {
+            _ if is_beside_updates => (trip / 2).clamp(SHORT_TRANSFER, COPY_READ_TIME),
+            true => COPY_READ_TIME.min(trip),
+            false => COPY_READ_TIME,
+        };
         if transfer > allowed(self.bytes) {
             self.bytes = (self.bytes / 2).max(self.usual_bytes / SHRINKING_MAX);
         } else if 2 * transfer < allowed(2 * self.bytes) {
             self.bytes = (2 * self.bytes).min(GROWTH_MAX * self.usual_bytes);
         }
+        // The next READ's trip leaves the link idle too. A very long transfer has met a pause, which says nothing of the link.
+        let rest = ((TRANSFERS_APART - 1) * transfer).saturating_sub(trip).min(COPY_READ_TIME);
+        if is_beside_updates { rest } else { Duration::ZERO }
     }
 
     /// How many times the usual size a READ has grown to.
@@ -69,9 +86,26 @@ mod tests {
             let mut pace = Pace::new(512 << 10);
             for _ in 0..8 {
                 let transfer = Duration::from_millis(pace.bytes >> 10) / kib_per_ms;
-                pace.note(MemberIndex(0), Duration::from_millis(trip_ms), transfer);
+                assert!(
+                    pace.note(MemberIndex(0), [Duration::from_millis(trip_ms), transfer], false).is_zero()
+                );
             }
             assert_eq!(pace.bytes >> 10, expected_kib, "{trip_ms} ms and {kib_per_ms} KiB/ms");
+        }
+    }
+
+    #[test]
+    fn beside_updates_a_copy_takes_a_quarter_of_its_link_in_short_transfers() {
+        for (trip_ms, kib_per_ms, expected_kib, expected_percent) in
+            [(1, 50, 64, 25), (20, 100, 512, 20), (1, 2000, 2048, 25)]
+        {
+            let (mut pace, trip, mut percent) = (Pace::new(512 << 10), Duration::from_millis(trip_ms), 0.0);
+            for _ in 0..8 {
+                let transfer = Duration::from_millis(pace.bytes >> 10) / kib_per_ms;
+                let rest = pace.note(MemberIndex(0), [trip, transfer], true);
+                percent = 100.0 * transfer.div_duration_f64(trip + transfer + rest);
+            }
+            assert_eq!((pace.bytes >> 10, percent.round() as u32), (expected_kib, expected_percent));
         }
     }
 }
