@@ -70,7 +70,7 @@ pub use salvage::{
 pub use saved::{Restorable, has_nothing_to_restore, restorable};
 pub use schedule::take_scheduled_checkpoint;
 pub use status::{NodeStatus, Status, has_served, status};
-pub use stop::{Parting, Stopped, carry_out_will, is_stopped, parting, stop, withdraw};
+pub use stop::{Parting, Stopped, carry_out_will, is_stopped, parting, stop, stop_saving, withdraw};
 
 use farline::{Client, Result};
 use std::net::SocketAddr;

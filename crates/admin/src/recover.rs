@@ -2,7 +2,7 @@
 
 use crate::restore::read_configuration;
 use farline::rpc::{self, Rpc};
-use farline::{Client, Error, Options, Result};
+use farline::{Client, Error, Result};
 use farline_config::ClusterName;
 use farline_protocol::map::Configuration;
 use farline_protocol::wire::comeback::Order;
@@ -64,14 +64,14 @@ fn ask(client: &mut Client, stored: &Configuration, order: Option<&Order>) -> Op
 
 /// How the cluster stands, if its nodes keep redo logs and have found that it cannot go on from their memory.
 pub fn prospect(cluster: &str) -> Option<Prospect> {
-    ask(&mut rpc::open(cluster, Options::default()).ok()?, &stored(cluster).ok()?, None)
+    ask(&mut rpc::open_without_map(cluster).ok()?, &stored(cluster).ok()?, None)
 }
 
 /// Takes the whole cluster back to the last state that its disks have, and waits until it serves. The members that still
 /// live give up what they have in memory. It is refused while the cluster can go on without that.
 pub fn recover(cluster: &str, recover: Recover, mut progress: impl FnMut(&str)) -> Result<Recovered> {
     let Recover { without, is_forced, is_empty } = recover;
-    let (mut client, first) = (rpc::open(cluster, Options::default())?, stored(cluster)?);
+    let (mut client, first) = (rpc::open_without_map(cluster)?, stored(cluster)?);
     let mut order = Order { outage: first.outage(), without, is_forced, is_empty };
     let (mut heard_at, mut refused_at, mut lost) = (Instant::now(), None, None);
     loop {

@@ -23,6 +23,8 @@ const QUIET_TRIES: u32 = 3;
 pub enum Stage {
     /// It waits for its founders, of whom it has so many. The second number is how many were stopped, if they were.
     Founding(usize, Option<usize>),
+    /// A stop has left its records in the redo logs, and this node has none of those.
+    LacksRedoLog,
     /// The node has yet to make itself known, or the cluster to take it in.
     Joining,
     /// It does not serve, and this is what its nodes say.
@@ -56,7 +58,9 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
     let (_, configuration) = read_configuration(&mut config_store)?;
     let (founders, stopped) = (&configuration.founders, configuration.stopped.as_ref());
     if configuration.map().is_none() {
-        let enough = stopped.map(|it| it.nodes.max(COPIES)).filter(|&enough| founders.len() >= enough);
+        let enough = stopped
+            .map(|it| it.nodes.max(COPIES))
+            .filter(|&enough| founders.len() >= enough && !configuration.awaits_redo_logs());
         if enough.is_some() {
             let forerunner = surveyed::forerunner(&configuration);
             bootstrap::await_founders(
@@ -68,7 +72,9 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
             )?;
         }
         let waits = enough.is_none() && founders.iter().any(|founder| founder.address == node);
-        return Ok(if waits {
+        return Ok(if waits && configuration.awaits_redo_logs() {
+            Stage::LacksRedoLog
+        } else if waits {
             Stage::Founding(founders.len(), stopped.map(|it| it.nodes.max(COPIES)))
         } else {
             Stage::Joining

@@ -1,10 +1,11 @@
-//! Stops a cluster without losing an acknowledged update: it refuses changes, takes a checkpoint, and only then ends the nodes.
+//! Stops a cluster without losing an acknowledged update: it refuses changes, saves all, and only then ends the nodes.
 
 use crate::checkpoint::{self, Checkpoint, Kind};
 use crate::jobs::{self, Progress};
 use crate::restore::{bootstrap, census, endings};
 use crate::surveyed::{self, Surveyed};
-use crate::{resume, salvage, saved, schedule, uncounted};
+use crate::uncounted::Listing;
+use crate::{resume, salvage, saved, schedule, status, uncounted};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
@@ -13,7 +14,9 @@ use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_DATA_DIRECTORY, Present};
 use farline_protocol::model::reach::Origin;
 use farline_protocol::model::stop::{Bequest, Dismissal, StopStep, Will};
-use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
+use farline_protocol::timing::{
+    DISK_LAG_MAX, POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER,
+};
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use serde::Serialize;
 use std::net::SocketAddr;
@@ -25,14 +28,20 @@ use std::time::{Duration, Instant};
 const RENEWAL_INTERVAL: Duration = STOP_LEASE.checked_div(20).unwrap();
 /// How long it waits for a scan that was under way, unless that is a save which makes progress.
 const TURN_TIMEOUT: Duration = STANDSTILL_MAX.saturating_mul(2);
+/// How long the redo logs are given before a checkpoint is taken in their place. By then `status` would name their disks.
+const SYNC_PATIENCE: Duration = DISK_LAG_MAX.saturating_mul(2);
 /// How long nodes may take to free their memory.
 const ENDING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A cluster that has been stopped.
 #[derive(Clone, Debug, Serialize)]
 pub struct Stopped {
-    /// What has every acknowledged update. There is none if the cluster had no tables.
+    /// What has every acknowledged update. There is none if the redo logs have, or if the cluster had no tables.
     pub checkpoint: Option<Checkpoint>,
+    /// Whether the redo logs have every acknowledged update, so that the same disks bring the cluster back by themselves.
+    #[doc(hidden)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_log: bool,
     /// How many nodes have ended.
     pub ended: usize,
     /// The members that did not answer, and so may still be running.
@@ -46,11 +55,22 @@ pub struct Stopped {
 ///
 /// If the checkpoint fails, no node ends, and changes are taken again. So they are a few seconds after this process has died.
 /// While a table has lost records, it takes the checkpoint and ends no node, since no checkpoint says which those are.
-pub fn stop(cluster: &str, keep: NonZeroUsize, mut observe: impl FnMut(Progress)) -> Result<Stopped> {
+pub fn stop(cluster: &str, keep: NonZeroUsize, observe: impl FnMut(Progress)) -> Result<Stopped> {
+    stop_saving(cluster, keep, false, observe)
+}
+
+/// The same. Unless it `wants_checkpoint`, it takes one only if the redo logs cannot bring the cluster back (P16).
+#[doc(hidden)]
+pub fn stop_saving(
+    cluster: &str,
+    keep: NonZeroUsize,
+    wants_checkpoint: bool,
+    mut observe: impl FnMut(Progress),
+) -> Result<Stopped> {
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
     let (mut client, renewer) = (Client::connect(cluster)?, Client::connect(cluster)?);
     schedule::holding(&mut client, &mut observe, |client, observe| {
-        carry_out(client, renewer, &name, keep, observe)
+        carry_out(client, renewer, &name, (keep, wants_checkpoint), observe)
     })
 }
 
@@ -58,12 +78,14 @@ fn carry_out(
     client: &mut Client,
     mut renewer: Client,
     name: &ClusterName,
-    keep: NonZeroUsize,
+    (keep, wants_checkpoint): (NonZeroUsize, bool),
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Stopped> {
-    if let Some(node) = uncounted::list(client)?.diskless_node() {
+    let may_use_log = !wants_checkpoint && can_use_log(client)?;
+    if let Some(node) = uncounted::list(client)?.diskless_node().filter(|_| !may_use_log) {
         return Err(Error::Invalid(format!("node {node} could save nothing: {NO_DATA_DIRECTORY}")));
     }
+    let mut is_in_log = false;
     let attempt = JobId(draw_random());
     let order = move |client: &mut Client, step| client.command(Command::Stop(attempt, step)).map(drop);
     let (_renewing, is_over) = mpsc::channel::<()>();
@@ -73,9 +95,16 @@ fn carry_out(
             let _ = order(&mut renewer, StopStep::Renew);
         }
     })?;
-    let (checkpoint, present @ Present { state: saved, .. }) = order(client, StopStep::Begin)
+    let (checkpoint, last @ Present { state: saved, .. }) = order(client, StopStep::Begin)
         .map_err(Error::harmless)
-        .and_then(|()| save(client, keep, observe))
+        .and_then(|()| {
+            is_in_log = may_use_log && sync(client, observe)?;
+            if is_in_log {
+                Ok((None, present(&uncounted::list(client)?)?))
+            } else {
+                save(client, keep, observe)
+            }
+        })
         .and_then(|saved| require_no_rivals(client, name).map(|()| saved))
         // Should this fail too, the lease runs out.
         .inspect_err(|_| _ = order(client, StopStep::CallOff))?;
@@ -86,7 +115,7 @@ fn carry_out(
     let description = client.description();
     let ended = description.map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining);
     let bequest = bequest(description, &Vec::from_iter(ended.cloned()), checkpoint.as_ref());
-    let will = draw_up(description, attempt, bequest, present);
+    let will = draw_up(description, attempt, Bequest { is_in_log, ..bequest }, last);
     saved::record_will(client, will.clone());
     order(client, StopStep::Finish(saved.cut)).map_err(|error| match error {
         Error::Unknown { .. } => {
@@ -111,9 +140,39 @@ fn carry_out(
     Ok(Stopped {
         is_map_cleared: clearing.is_ok(),
         checkpoint,
+        is_in_log,
         ended: answering.len(),
         unreached: members.filter(|address| !answering.contains(address)).collect(),
     })
+}
+
+/// Whether the next start could bring the cluster back from its redo logs with no operator. That takes the disk of every
+/// member. What is left of a restore that is due, and a cluster with no tables, are recorded in the store as they are without a log.
+fn can_use_log(client: &mut Client) -> Result<bool> {
+    if client.tables()?.is_empty() || client.description().map.members.iter().any(|it| it.draining) {
+        return Ok(false);
+    }
+    // Without a receipt there is no log, and a survey would only wait for the silent members.
+    let map = client.description().map.clone();
+    let sequencer = [(map.members[map.sequencer().index()].address, Request::Report)];
+    let Ok(Response::Reported(report)) = client.ask_each(sequencer).remove(0) else { return Ok(false) };
+    Ok(report.durability.is_some_and(|it| it.holdup.is_none())
+        && !resume::is_due(client)?
+        && status::survey(client)?.nodes.iter().all(|node| node.answering))
+}
+
+/// Returns whether the redo logs have all, and will do.
+fn sync(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Result<bool> {
+    observe(Progress { stage: "syncing", done_bytes: 0, total_bytes: 0 });
+    let timeout = client.timeout();
+    client.set_timeout(SYNC_PATIENCE);
+    let synced = client.sync();
+    client.set_timeout(timeout);
+    Ok(synced.is_ok() && can_use_log(client)?)
+}
+
+fn present(listing: &Listing) -> Result<Present> {
+    listing.present.ok_or_else(|| Error::Failed("no member answers".into()))
 }
 
 /// Returns the state that has been saved too.
@@ -123,7 +182,7 @@ fn save(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<(Option<Checkpoint>, Present)> {
     let listing = uncounted::list(client)?;
-    let present = listing.present.ok_or_else(|| Error::Failed("no member answers".into()))?;
+    let present = present(&listing)?;
     let is_empty = client.tables()?.is_empty();
     // A user's table may have any name, so the sequencer must say that these are a restore's.
     if (is_empty || resume::is_due(client)?) && resume::is_untouched(client.description()) {
@@ -210,7 +269,7 @@ fn bequest(description: &ClientMetadata, ended: &[Member], checkpoint: Option<&C
     let usual = Map::usual_shards(map.members.len().max(map.most_machines));
     let lacks_room = || ended.is_empty() || bootstrap::plan_with(usual, map.epoch, ended, &tables).is_err();
     let shards = Some(map.shards.len() as u16).filter(|&own| own < usual && lacks_room());
-    Bequest { checkpoint: checkpoint.map(|it| it.name.clone()), nodes, shards }
+    Bequest { checkpoint: checkpoint.map(|it| it.name.clone()), nodes, shards, is_in_log: false }
 }
 
 /// The members, and the nodes that have asked to become members, as far as they answer.
@@ -275,7 +334,7 @@ fn draw_up(
         // The store may have been away until now.
         let saved = match bequest.checkpoint {
             Some(_) => bequest.saved(),
-            None if is_untouched => before.saved,
+            None if is_untouched || bequest.is_in_log => before.saved,
             None => saved::once_emptied(before.saved, present),
         };
         // A cluster that is stopped before it has been restored passes on what it was left.
@@ -316,8 +375,10 @@ pub fn carry_out_will(cluster: &ClusterName) -> Result<()> {
 pub enum Parting {
     /// Its cluster has been stopped.
     Stopped {
-        /// Whether there were any tables to save.
+        /// Whether it has saved a checkpoint.
         has_checkpoint: bool,
+        /// Whether it has left the records in the redo logs. With neither, there were no tables.
+        is_in_log: bool,
     },
     /// Its cluster has gone on without it.
     Left,
@@ -331,7 +392,7 @@ pub fn parting(cluster: &ClusterName, node: SocketAddr) -> Result<Parting> {
     Ok(match configuration.map() {
         _ if configuration.founders.iter().any(|founder| founder.address == node) => Parting::Pending,
         None if let Some(it) = &configuration.stopped => {
-            Parting::Stopped { has_checkpoint: it.checkpoint.is_some() }
+            Parting::Stopped { has_checkpoint: it.checkpoint.is_some(), is_in_log: it.is_in_log }
         }
         Some(_) if !configuration.addresses().contains(&node) => Parting::Left,
         _ => Parting::Pending,

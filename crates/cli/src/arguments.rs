@@ -83,9 +83,9 @@ pub struct Tuning {
     /// How much a node reorders reads and holds back writes, as a network card might: mild, or harsh for tests
     #[arg(long, value_name = "LEVEL", default_value_t = Plan::default().disorder)]
     pub disorder: Disorder,
-    /// How long after one checkpoint the next is taken unasked, such as 90s or 2h, or never
-    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = parse_interval)]
-    pub checkpoint_every: Duration,
+    /// How long after one checkpoint the next is taken unasked, such as 90s or 2h, or never [default: 15m]
+    #[arg(long, value_name = "TIME", value_parser = parse_interval)]
+    pub checkpoint_every: Option<Duration>,
     // It keeps every acknowledged record whole on each of its three holders, so that a salvage after a third crash loses
     // less. It is off because every update then waits for the slowest machine (journal/going-round.md). Give it where the
     // machines are your own and steady, and a third crash within two seconds is a real risk.
@@ -101,6 +101,17 @@ pub struct Tuning {
     /// within that
     #[arg(long, value_name = "on|off|DIRECTORY", default_value = "off", hide = true, value_parser = parse_redo)]
     pub redo: Redo,
+}
+
+impl Tuning {
+    /// P17: beside a redo log, checkpoints are only backups, and none is taken unasked. Zero stands for never.
+    pub fn checkpoint_interval(&self) -> Duration {
+        self.checkpoint_every.unwrap_or(if self.redo == Redo::Off {
+            Duration::from_mins(15)
+        } else {
+            Duration::ZERO
+        })
+    }
 }
 
 /// Where a node keeps its redo log.

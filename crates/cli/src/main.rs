@@ -85,7 +85,7 @@ enum Command {
     #[command(hide = true)]
     Sync(sync::Arguments),
     /// Refuse further updates, take a checkpoint, and only then end the nodes
-    Stop(checkpoint::Saving),
+    Stop(stop::Arguments),
     /// Bring a checkpoint back, on any number of nodes, or one table of it
     Restore(restore::Arguments),
     /// Go on after a shard's last complete replica is gone for good, with the records that are left

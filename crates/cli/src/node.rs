@@ -130,7 +130,7 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
     let supervisors = arguments.data.iter().map(|data| data.join("start"));
     supervisors.filter(|it| it.is_dir()).for_each(farline_config::also_remember_in);
     let scheduling = Scheduling {
-        interval: settings.tuning.checkpoint_every,
+        interval: settings.tuning.checkpoint_interval(),
         take: farline_admin::take_scheduled_checkpoint,
     };
     let redo = match settings.tuning.redo {

@@ -1,4 +1,4 @@
-//! `farline stop`: refuses further changes, takes a checkpoint, and only then ends the nodes.
+//! `farline stop`: refuses further changes, saves all, and only then ends the nodes.
 
 use std::time::Instant;
 
@@ -9,7 +9,18 @@ use farline_workers::println;
 use crate::checkpoint::{self, Saving};
 use crate::{exit, progress};
 
-pub fn run(Saving { reporting, keep }: Saving) -> Result<()> {
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    saving: Saving,
+    // It lets the records come back on other machines, or on fewer. It is off because it takes as long as any checkpoint,
+    // where the redo logs take a second (journal/stopping-with-a-log.md). It is hidden for as long as `--redo` is.
+    /// Take a checkpoint even if the redo logs have every update
+    #[arg(long, hide = true)]
+    checkpoint: bool,
+}
+
+pub fn run(Arguments { saving: Saving { reporting, keep }, checkpoint }: Arguments) -> Result<()> {
     exit::explain_any_signal(
         "unless all had been saved and the nodes end, the cluster takes updates again in a few seconds",
     )?;
@@ -19,13 +30,15 @@ pub fn run(Saving { reporting, keep }: Saving) -> Result<()> {
     } else {
         "start them again with the same --data, and run `farline restore`"
     };
-    let stopped = farline_admin::stop(&cluster, keep, progress::observer()).context("the stop has failed")?;
-    reporting.print(&stopped, |Stopped { checkpoint, ended, unreached, is_map_cleared }| {
+    let stopped = farline_admin::stop_saving(&cluster, keep, checkpoint, progress::observer())
+        .context("the stop has failed")?;
+    reporting.print(&stopped, |Stopped { checkpoint, is_in_log, ended, unreached, is_map_cleared }| {
         match checkpoint {
             Some(checkpoint) => {
                 checkpoint::print(checkpoint, started);
                 println!("stopped {ended} nodes; {next}");
             }
+            None if *is_in_log => println!("stopped {ended} nodes, whose redo logs have every update; starting them again on the same disks brings the records back"),
             None => println!("stopped {ended} nodes, which had no tables to save"),
         }
         if !unreached.is_empty() {

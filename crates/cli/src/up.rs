@@ -34,7 +34,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         memory_bytes: memory,
         history_bytes: history,
         log_bytes: log,
-        checkpoint_interval: Some(checkpoint_every),
+        checkpoint_interval: checkpoint_every,
         waits_for_all: wait_for_all,
         ..Plan::default()
     };

@@ -5,6 +5,8 @@ mod common;
 mod etcd_server;
 #[path = "start/etcd_versions.rs"]
 mod etcd_versions;
+#[path = "start/logged.rs"]
+mod logged;
 #[path = "start/names.rs"]
 mod names;
 #[path = "start/resuming.rs"]

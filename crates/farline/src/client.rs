@@ -73,7 +73,7 @@ impl Client {
 
     /// As [`connect`](Self::connect), with other options than the defaults.
     pub fn connect_with(cluster: &str, options: Options) -> Result<Client> {
-        let mut client = Client::new(cluster, options)?;
+        let mut client = Client::new(cluster, options, true)?;
         client.connection.await_turn();
         client.connection.driver().is_connecting = true;
         let timeout = client.connection.options.timeout;
@@ -97,9 +97,9 @@ impl Client {
         }
     }
 
-    pub(crate) fn new(cluster: &str, options: Options) -> Result<Client> {
+    pub(crate) fn new(cluster: &str, options: Options, needs_map: bool) -> Result<Client> {
         Ok(Client {
-            connection: Connection::open(cluster, options)?,
+            connection: Connection::open(cluster, options, needs_map)?,
             guard: Guard::default(),
             call_began: None,
             open_ended_work: None,

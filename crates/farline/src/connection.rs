@@ -40,8 +40,8 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// Waits until the configuration store names the cluster's nodes.
-    pub fn open(cluster: &str, mut options: Options) -> Result<Connection> {
+    /// Waits until the configuration store names the cluster's nodes, if it `needs_map`, or else until that answers.
+    pub fn open(cluster: &str, mut options: Options, needs_map: bool) -> Result<Connection> {
         options.route = options.route.overridden()?;
         let fail = |reason: &dyn std::fmt::Display| Error::Connect {
             cluster: cluster.into(),
@@ -54,8 +54,8 @@ impl Connection {
         let lookup = Lookup::start(&name).map_err(|error| fail(&error))?;
         let attendant = Attendant::of_this_process();
         let (clock, mut interrupt) = (attendant.clock(), options.is_interrupted.take().map(Interrupt::new));
-        let opening =
-            Opening::wait(&name, lookup, &clock, &options, &mut interrupt).map_err(|reason| fail(&reason))?;
+        let opening = Opening::wait(&name, lookup, &clock, (&options, needs_map), &mut interrupt)
+            .map_err(|reason| fail(&reason))?;
         let (opening_took, first_addresses) = (opening.took, opening.nodes.addresses.clone());
         let back_off = machine_back_off(&secret).counting_from(clock.origin());
         let arrival = Arrival::new(back_off.clone(), random::draw() as u16);

@@ -36,7 +36,7 @@ impl Opening {
         name: &ClusterName,
         lookup: Lookup,
         clock: &Clock,
-        options: &Options,
+        (options, needs_map): (&Options, bool),
         interrupt: &mut Option<Interrupt>,
     ) -> Result<Opening, String> {
         let mut known = Nodes::remembered(name);
@@ -53,6 +53,7 @@ impl Opening {
             match found {
                 Some(Found::Members(cluster, nodes)) => break (nodes, Some(cluster), None, None),
                 Some(Found::Hearsay(nodes)) => known = nodes,
+                Some(Found::Founders(_)) if !needs_map => break (known, None, None, None),
                 Some(Found::Founders(0)) => {
                     (reason, next_request) = ("none of its nodes has started".into(), Some(rested))
                 }

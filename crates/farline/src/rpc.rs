@@ -17,7 +17,12 @@ const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A client that has yet to hear from a node, and so has no [`description`](Rpc::description).
 pub fn open(cluster: &str, options: Options) -> Result<Client> {
-    Client::new(cluster, options)
+    Client::new(cluster, options, true)
+}
+
+/// The same, even if the configuration store has no map. It can then only ask nodes by their addresses.
+pub fn open_without_map(cluster: &str) -> Result<Client> {
+    Client::new(cluster, Options::default(), false)
 }
 
 /// What a [`Client`] can do beyond a worker's needs.

@@ -79,7 +79,7 @@ impl ClusterDirectory {
         let _there_may_be_no_store = crate::carry_out_will(&ClusterName::Directory(self.path.clone()));
         let Configuration { saved, stopped, opened, .. } =
             read_configuration(&mut store()).unwrap_or_default().1;
-        let stopped = stopped.filter(|_| opened.is_none());
+        let stopped = stopped.filter(|it| opened.is_none() && !it.is_in_log);
         if marked {
             self.remove_contents()?;
         } else {

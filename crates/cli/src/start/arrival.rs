@@ -28,6 +28,7 @@ const ENROLLING_TIMEOUT: Duration = Duration::from_secs(3);
 const NO_QUORUM: &str =
     "the cluster is waiting for more of its machines, since most of etcd's members do not answer";
 const OTHERS_FIRST: &str = "the cluster was not stopped cleanly: start its other machines, and `farline status` then says what to run";
+const LACKS_REDO_LOG: &str = "the last stop has left the records in the redo logs, and this node has found none: they come back when the nodes that have them are started, with the same --redo and --data";
 
 /// A node that is started again may have missed a stop, and so be among the founders of the next cluster.
 pub fn follow(machine: &Machine) {
@@ -88,6 +89,7 @@ fn follow_until_settled(machine: &Machine) {
                 arrive(machine, &founding(count, plan.founders()));
             }
             Ok(Stage::Founding(count, Some(stopped))) => lack = Some(founding(count, stopped)),
+            Ok(Stage::LacksRedoLog) => lack = Some(LACKS_REDO_LOG.into()),
             Ok(Stage::Incomplete(count)) => {
                 lack = Some(format!("the records come back once {count} more nodes have started"));
             }

@@ -234,9 +234,11 @@ fn await_parting(plan: &Plan) -> Parting {
             Ok(parting) => {
                 tracing::info!(?parting, "the node has ended for good");
                 // The Slurm script takes this line, and nothing less, as proof of a stop that it did not make.
-                if let Parting::Stopped { has_checkpoint } = parting {
+                if let Parting::Stopped { has_checkpoint, is_in_log } = parting {
                     let saved = if has_checkpoint {
                         "its checkpoint is confirmed"
+                    } else if is_in_log {
+                        "its redo logs have every update"
                     } else {
                         "it had no tables to save"
                     };

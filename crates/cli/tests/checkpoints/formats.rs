@@ -43,7 +43,10 @@ fn so_does_one_of_the_second() {
 fn what_a_stop_of_the_second_release_has_left_in_the_store_names_its_checkpoint() {
     let stored = Configuration::from_stored(include_bytes!("format-2/stopped.json")).unwrap();
     let name = "1799485738931-c672150b0370a469-1-625";
-    assert_eq!(stored.stopped, Some(Bequest { checkpoint: Some(name.into()), nodes: 5, shards: None }));
+    assert_eq!(
+        stored.stopped,
+        Some(Bequest { checkpoint: Some(name.into()), nodes: 5, shards: None, is_in_log: false })
+    );
     assert!(stored.is_for_restore && stored.saved == Some(Saved::Checkpoint(name.parse().unwrap())));
 }
 

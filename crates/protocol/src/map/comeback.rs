@@ -67,15 +67,21 @@ impl Configuration {
             history: map.history,
             is_unused: false,
             // The cluster may not yet have restored what a stop has left to it.
-            stopped: self.stopped.clone(),
+            stopped: self.stopped.clone().filter(|it| !it.is_in_log),
             given_up,
             ..self.cleared(None)
         }
     }
 
+    /// P16: whether a stop has left the records in the redo logs, and no cluster has followed.
+    pub fn awaits_redo_logs(&self) -> bool {
+        self.map().is_none() && self.stopped.as_ref().is_some_and(|it| it.is_in_log)
+    }
+
     /// P10: whether an operator has had the nodes begin again, so that a disk of this cluster need not come back.
     pub(crate) fn begins_without(&self, cluster: u64) -> bool {
         self.map().is_none()
+            && !self.awaits_redo_logs()
             && (self.stopped.is_some()
                 || self.founding.is_some()
                 || self.given_up.iter().any(|it| it.cluster == cluster && !it.as_unused))

@@ -1,4 +1,4 @@
-//! A stop: the cluster refuses changes, a checkpoint is taken, and only then do the nodes end.
+//! A stop: the cluster refuses changes, all is saved in the redo logs or in a checkpoint, and only then do the nodes end.
 //!
 //! The refusal is in the metadata, so it outlasts a failover. It is a lease, so it ends soon after its command does.
 //! The decision to end is in the metadata too, so the nodes carry it out whatever becomes of the command. So they do its
@@ -46,21 +46,23 @@ pub struct Dismissal {
 /// What a stop leaves in the configuration store. It is how the next build takes over, so its fields keep their names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bequest {
-    /// The name of the checkpoint that has every acknowledged update, unless there were no tables.
+    /// The name of the checkpoint that has every acknowledged update, unless the redo logs have, or there were no tables.
     pub checkpoint: Option<String>,
     /// How many members ended.
     pub nodes: usize,
     /// How many shards the next cluster is to have, if the checkpoint would not fit in the usual number.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shards: Option<u16>,
+    /// P16: whether the members' redo logs have every acknowledged update. No empty cluster is then founded unasked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_log: bool,
 }
 
 impl Bequest {
     /// What a restore should find, unless the name is not one that this build knows.
     pub fn saved(&self) -> Option<Saved> {
-        self.checkpoint
-            .as_ref()
-            .map_or(Some(Saved::NoTables), |name| name.parse().ok().map(Saved::Checkpoint))
+        let otherwise = (!self.is_in_log).then_some(Saved::NoTables);
+        self.checkpoint.as_ref().map_or(otherwise, |name| name.parse().ok().map(Saved::Checkpoint))
     }
 }
 

@@ -266,7 +266,7 @@ impl Writer {
             }
         }
         let taken: u64 = self.files.values().map(|file| file.bytes).sum();
-        self.room_bytes = files.free_bytes().map(|free| (free + taken) >> 20 << 20);
+        self.room_bytes = files.free_bytes().map(|free| free.saturating_add(taken));
         Ok(())
     }
 

@@ -1,6 +1,5 @@
 //! P15: tells a client of an earlier cluster how much of that has come back in this one.
 
-use crate::model::history::History;
 use crate::model::ids::CutNumber;
 use crate::model::job::RECORDS_ARE_DUE;
 use crate::model::metadata::Metadata;
@@ -20,12 +19,10 @@ pub fn tell_kept(shared: &Shared, replica: &Replica, asked: Origin) -> Response 
     Response::Kept(map.cluster, recovered(metadata, asked).into_iter().chain(restored).min())
 }
 
-/// Only the last history before this one counts. An earlier one may have ended in a repair, and its client may then have
-/// seen other states under the same numbers.
+/// It knows only if every later history has begun with a recovery. A salvage gives up records of any age, and after a
+/// repair the client may have seen other states under the same numbers.
 fn recovered(metadata: &Metadata, asked: Origin) -> Option<CutNumber> {
-    let receipt = metadata.receipt.as_ref()?;
-    let &(history, last_kept) = receipt.earlier.last()?;
-    // A cluster that is founded anew stays in the history of the one before it.
-    let is_own = receipt.origin == asked.cluster || (receipt.earlier.len() > 1 && history != History::FIRST);
-    (history == asked.history && is_own).then_some(last_kept)
+    let line = Vec::from_iter(metadata.receipt.as_ref()?.line().skip_while(|&(origin, _)| origin != asked));
+    let are_recoveries = line.windows(2).all(|pair| pair[0].0.cluster != pair[1].0.cluster);
+    line.first().filter(|_| are_recoveries).map(|&(_, last_kept)| last_kept)
 }

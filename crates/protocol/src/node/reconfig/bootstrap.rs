@@ -174,7 +174,7 @@ impl Bootstrap {
         for entrant in self.entrants.iter().take(needed.saturating_sub(configuration.founders.len()).max(1)) {
             configuration.add_founder(entrant);
         }
-        if configuration.founders.len() >= needed {
+        if configuration.founders.len() >= needed && !configuration.awaits_redo_logs() {
             // C10: under a cluster that is running, the store may have been emptied, or gone back to when it was cleared.
             if self.may_have_forerunner && !store.has_settled() {
                 return;

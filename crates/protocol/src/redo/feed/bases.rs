@@ -79,10 +79,12 @@ impl Feed {
         }
         while room_bytes > 0 {
             let Some(mut scan) = self.bases.scan.take().or_else(|| self.begin_next(source)) else {
+                self.bases.copied_bytes = 0;
                 return false;
             };
             // A renewal waits for more log, which may never come. So no first base waits behind one.
-            let is_ahead = scan.copied_bytes > RENEWAL_PACE * (self.log_bytes - scan.began_at_bytes)
+            let is_ahead = self.bases.copied_bytes
+                > RENEWAL_PACE * (self.log_bytes - self.bases.due_at_bytes)
                 && self.has_every_base(source);
             let is_busy = self.queue.waiting_bytes.max(self.bases.unsent_bytes) >= self.sizes.window_bytes;
             match source.metadata.tables.range(scan.table..).next() {
@@ -113,11 +115,15 @@ impl Feed {
                 self.write_catalog(source);
             }
             self.bases.whole_after = Some(self.queue.sent + 1);
+            self.bases.copied_bytes = 0;
         }
         let oldest = source.served.iter().copied().min_by_key(|&shard| self.based_at(shard));
         let shard = oldest.filter(|&shard| is_due(self, shard))?;
+        if self.bases.copied_bytes == 0 {
+            self.bases.due_at_bytes = self.log_bytes;
+        }
         self.begin_base(shard, source.metadata.cut);
-        Some(Scan { shard, table: TableId(0), row: 0, began_at_bytes: self.log_bytes, copied_bytes: 0 })
+        Some(Scan { shard, table: TableId(0), row: 0, began_at_bytes: self.log_bytes })
     }
 
     fn based_at(&self, shard: ShardId) -> Option<u64> {
@@ -142,7 +148,7 @@ impl Feed {
         let row = row + bytes / shape.slot_bytes();
         (scan.table, scan.row) =
             if row < shape.rows() { (shape.table, row) } else { (shape.table.next(), 0) };
-        scan.copied_bytes += bytes;
+        self.bases.copied_bytes += bytes;
         bytes
     }
 

@@ -262,16 +262,30 @@ impl Feed {
     /// Sends the queue to the disk if that is due. Returns when to be driven again at the latest.
     pub(crate) fn drive(&mut self, now: Time) -> Time {
         self.now = now;
-        let is_wanted = |tip: &Tip| tip.spanned < tip.through.min(self.wanted);
+        let wanted = self.wanted;
+        let is_wanted = |tip: &Tip| tip.spanned < tip.through.min(wanted);
         if now >= self.next_sync {
             self.next_sync = now + SYNC_INTERVAL;
             if self.queue.bytes() > self.sizes.queue_bytes && !self.tips.is_empty() {
                 self.give_up("it has not kept up with the updates".into());
+            } else if self.has_reached_reserve() {
+                self.give_up("it is full, but for the room that new bases need".into());
             } else if self.queue.has_unsent() || self.tips.values().any(is_wanted) {
                 self.send();
             }
         }
         self.next_sync
+    }
+
+    /// P4: the chain of the cut that is durable can go only once new bases have taken its place. So a run ends when it
+    /// comes to the room for those, and the next may use that.
+    fn has_reached_reserve(&mut self) -> bool {
+        let Some(room) = self.report.room_bytes.filter(|_| self.bases.whole_after.is_some()) else {
+            return false;
+        };
+        let reserve = self.table_bytes.saturating_add(self.sizes.file_bytes.saturating_mul(2)).min(room / 3);
+        let has_room = self.report.bytes + (self.queue.bytes() as u64) < room - reserve;
+        std::mem::replace(&mut self.bases.has_had_room, has_room) && !has_room
     }
 
     fn send(&mut self) {

@@ -10,14 +10,18 @@ pub struct Scan {
     /// The next slot to copy.
     pub table: TableId,
     pub row: u64,
-    /// How much log there had been when it began, and how much it has copied.
+    /// How much log there had been when it began.
     pub began_at_bytes: u64,
-    pub copied_bytes: u64,
 }
 
 #[derive(Debug, Default)]
 pub struct Progress {
     pub scan: Option<Scan>,
+    /// How much log there had been when the present row of bases fell due, and how much they have copied.
+    pub due_at_bytes: u64,
+    pub copied_bytes: u64,
+    /// Whether the disk has been seen to have more room than its reserve, since the run became whole.
+    pub has_had_room: bool,
     pub next_turn: Time,
     /// What the pieces take that are in no parcel yet.
     pub unsent_bytes: usize,

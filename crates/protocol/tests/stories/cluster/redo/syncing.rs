@@ -128,3 +128,16 @@ fn disks_that_have_all_filled_say_that_they_are_too_small_and_catch_up_once_the_
     assert_eq!(story.sync(3 * SOON_MS), Response::Done);
     (1..=3).for_each(|node| story.assert_true(node));
 }
+
+/// No base is ever due, so the chain of the durable cut would grow until it had all the room.
+#[test]
+fn a_chain_never_takes_the_room_that_its_successor_needs() {
+    let mut story = settled(3, Sizes { floor_lag: std::time::Duration::from_secs(1), ..sizes() });
+    (1..=3).for_each(|node| story.disk(node).room_bytes = Some(36_000));
+    for _ in 0..100 {
+        story.update(5);
+        story.run(100);
+    }
+    assert_eq!(story.sync(3 * SOON_MS), Response::Done);
+    (1..=3).for_each(|node| story.assert_true(node));
+}

@@ -1,0 +1,79 @@
+//! Stops of a cluster that keeps a redo log (P16).
+
+use std::fs;
+use std::thread;
+
+use crate::common::{json, succeed};
+use crate::{Machines, WHOLE};
+
+/// Starts the three machines with `--redo`, and returns what they say.
+fn start_with(machines: &Machines, redo: &str, first: usize) -> Vec<String> {
+    thread::scope(|scope| {
+        let start = |machine| scope.spawn(move || succeed(machines.start(machine).args(["--redo", redo])));
+        Vec::from_iter((first..3).map(start)).into_iter().map(|it| it.join().unwrap()).collect()
+    })
+}
+
+fn serving() -> Machines {
+    let machines = Machines::new(3);
+    succeed(machines.start(0).args(["--redo", "on"]));
+    start_with(&machines, "on", 1);
+    machines.await_output("status", WHOLE);
+    for arguments in ["table create graph --records 9 label:u64", "update graph 7.label=42"] {
+        succeed(&mut machines.farline(1, arguments));
+    }
+    machines
+}
+
+/// Returns whether the stop has needed a checkpoint.
+fn stop(machines: &Machines, arguments: &str) -> bool {
+    let stopped = json(&mut machines.farline(1, arguments));
+    machines.await_ending();
+    assert_ne!(stopped["is_in_log"] == true, stopped["checkpoint"].is_object(), "{stopped}");
+    stopped["checkpoint"].is_object()
+}
+
+#[test]
+fn a_stop_leaves_the_records_in_the_logs_and_nodes_without_those_found_no_empty_cluster() {
+    let machines = serving();
+    assert!(!stop(&machines, "stop"));
+    let said = start_with(&machines, "off", 0);
+    assert!(said.iter().all(|it| it.contains("in the redo logs")), "{said:?}");
+    (0..3).for_each(|machine| machines.power_off(machine));
+    start_with(&machines, "on", 0);
+    machines.await_output("get graph 7", "7: label=42");
+
+    // That is the way to turn the log off.
+    assert!(stop(&machines, "stop --checkpoint"));
+    start_with(&machines, "off", 0);
+    machines.await_output("get graph 7", "7: label=42");
+    assert!(json(&mut machines.farline(1, "status"))["durability"].is_null());
+}
+
+#[test]
+fn after_a_stop_one_command_goes_on_without_a_disk() {
+    let machines = serving();
+    assert!(!stop(&machines, "stop"));
+    fs::remove_dir_all(machines.folder("2").with_file_name("redo")).unwrap();
+    let said = start_with(&machines, "on", 0);
+    assert!(said[..2].iter().all(|it| it.contains("farline recover")), "{said:?}");
+    succeed(&mut machines.farline(0, &format!("recover --without {}:7400", machines.hosts[2])));
+    machines.await_output("get graph 7", "7: label=42");
+}
+
+#[test]
+fn a_stop_takes_a_checkpoint_if_a_log_is_stuck_and_the_next_start_does_not_go_back_to_the_logs() {
+    let machines = serving();
+    succeed(&mut machines.farline(1, "sync"));
+    fs::remove_dir_all(machines.folder("2").with_file_name("redo")).unwrap();
+    succeed(&mut machines.farline(1, "update graph 7.label=43"));
+    assert!(stop(&machines, "stop"));
+    machines.start_together(0..3);
+    machines.await_output("get graph 7", "7: label=43");
+
+    succeed(&mut machines.farline(1, "update graph 7.label=44"));
+    succeed(&mut machines.farline(1, "sync"));
+    (0..3).for_each(|machine| machines.power_off(machine));
+    machines.start_together(0..3);
+    machines.await_output("get graph 7", "7: label=44");
+}
