@@ -16,7 +16,7 @@ impl World {
     /// Until the store has gone back, a lookout would find nothing.
     pub fn look_out(&mut self) {
         // No record outlives every node that had a map. The second cluster that would then form has nothing to audit.
-        if self.hosts.values().all(|host| host.node.map().is_none()) {
+        if self.darkness.is_none() && self.hosts.values().all(|host| host.node.map().is_none()) {
             self.config_store.recover();
         }
         let store = &self.config_store;

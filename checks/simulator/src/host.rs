@@ -54,7 +54,7 @@ impl Host {
             address,
             machine: format!("{machine:?}"),
             pid: 0,
-            network: 1,
+            network: 1 + stage.boots,
             memory_bytes: 32 << 30,
             draining: false,
             waits_for_all,

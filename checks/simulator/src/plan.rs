@@ -46,6 +46,8 @@ pub const LAGGING_SEEDS: Range<u64> = 22_000_000_000..23_000_000_000;
 pub const TAIL_SEEDS: Range<u64> = 22_500_000_000..23_000_000_000;
 /// The seeds whose nodes keep a redo log. Each has the script of some other seed, with faults of the disks woven in.
 pub const DISK_SEEDS: Range<u64> = 30_000_000_000..31_000_000_000;
+/// The seeds that begin as those do, and end in power cuts from which the cluster must come back.
+pub const BLACKOUT_SEEDS: Range<u64> = 31_000_000_000..32_000_000_000;
 /// From so many machines on, a cluster could go round a slow one (journal/going-round.md).
 pub const SIZEABLE_MIN: usize = 8;
 

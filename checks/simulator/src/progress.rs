@@ -22,7 +22,7 @@ const STALL_MAX: Duration = Duration::from_secs(5);
 const DEADLINE_SLACK: Duration = millis(300);
 /// A client cannot tell so short a stop from its own sleep.
 const UNNOTICEABLE_MAX: Duration = millis(30);
-const PATROL_INTERVAL: Duration = millis(50);
+pub const PATROL_INTERVAL: Duration = millis(50);
 
 /// Until when a worker could not expect its operations to end. Orders count as updates.
 #[derive(Debug, Default)]

@@ -20,6 +20,9 @@ impl World {
     pub fn play(&mut self, steps: &[Step]) -> Result<(), Violation> {
         self.found()?;
         steps.iter().enumerate().try_for_each(|(index, step)| self.take_step(index, step))?;
+        if self.darkness.is_some() {
+            return Ok(());
+        }
         self.recover()?;
         // Only now is it known which of the stops had no other fault near them.
         self.watch.enter_stops(&mut self.history);

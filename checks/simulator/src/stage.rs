@@ -135,6 +135,8 @@ pub struct Stage {
     vacant: Vec<usize>,
     /// How many events there have been on the agenda.
     pub scheduled: u64,
+    /// How often all the machines have been booted again. A process proves the end only of those in its own boot.
+    pub boots: u64,
 }
 
 impl Stage {
@@ -155,6 +157,7 @@ impl Stage {
             events,
             vacant,
             scheduled: 0,
+            boots: 0,
         }
     }
 

@@ -5,13 +5,13 @@ use super::audit::{Cuts, GivenUp, Store, Unsettled};
 use super::config_store::ConfigStore;
 use super::diary::{Detail, Diary};
 use super::dice::Dice;
-use super::disks::Disks;
+use super::disks::{Darkness, Disks};
 use super::faults::Trap;
 use super::faults::script::Script;
 use super::host::Host;
 use super::network::{Farewell, Network, paths};
 use super::plan::{Habits, Plan};
-use super::progress::Watch;
+use super::progress::{PATROL_INTERVAL, Watch};
 use super::stage::{Event, Machine, ProcessId, Stage};
 use super::worker::Worker;
 use super::workload::Workload;
@@ -39,6 +39,8 @@ pub struct World {
     pub network: Network,
     pub config_store: ConfigStore,
     pub disks: Option<Disks>,
+    /// Present once the power has been cut.
+    pub darkness: Option<Darkness>,
     /// Those that are alive.
     pub hosts: BTreeMap<ProcessId, Host>,
     pub workers: BTreeMap<ProcessId, Worker>,
@@ -85,6 +87,7 @@ impl World {
             network: Network::new(script.plan.has_grid),
             config_store: ConfigStore::default(),
             disks: script.plan.disks.map(|disks| Disks::new(script.seed, disks)),
+            darkness: None,
             hosts: BTreeMap::new(),
             workers: BTreeMap::new(),
             dead_hosts: Vec::new(),
@@ -193,6 +196,9 @@ impl World {
             Event::Run(id) if self.stage.take_turn(id) => {
                 let turn = if self.hosts.contains_key(&id) {
                     self.run_host(id).and_then(|()| self.run_disk(id))
+                } else if let Some(clerk) = self.darkness.as_mut().and_then(|it| it.clerk.as_mut()) {
+                    clerk.run(&mut self.stage, &mut self.network);
+                    Ok(())
                 } else {
                     self.run_worker(id)
                 };
@@ -202,6 +208,10 @@ impl World {
             Event::Run(_) => {}
             Event::Alarm(id) => self.stage.check_alarm(id),
             Event::Link(event) => self.network.handle(&mut self.stage, event),
+            Event::ConfigStore(visit) if self.darkness.is_some() => {
+                self.config_store.handle(&mut self.stage, &self.network.paths, *visit);
+                self.note_map_in_the_dark();
+            }
             Event::ConfigStore(visit) => {
                 // This may be the answer that makes it known.
                 if !self.config_store.is_known() {
@@ -218,6 +228,10 @@ impl World {
             }
             Event::Heal(remedy) => self.heal(remedy),
             Event::Hiccup(hiccup) => self.hiccup(hiccup),
+            Event::Patrol if self.darkness.is_some() => {
+                self.look_out();
+                self.stage.schedule(self.stage.now + PATROL_INTERVAL, Event::Patrol);
+            }
             Event::Patrol => {
                 self.look_out();
                 self.audit_unsettled(|_| true)?;
@@ -236,7 +250,7 @@ impl World {
             self.hosts.remove(&id);
             self.network.bury(&mut self.stage, id, Farewell::Reset);
             self.watch.reconsider();
-        } else {
+        } else if self.darkness.is_none() {
             self.note_whether_serving(id);
             self.audit_cuts(id)?;
         }

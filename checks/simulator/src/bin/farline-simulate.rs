@@ -18,6 +18,7 @@ struct Arguments {
     /// From 22000000000 some of so many lag, and others crash meanwhile. Only these two ranges go round slow machines.
     /// From 22500000000 most of those crashes come while an epoch's tail is being applied and copied.
     /// From 30000000000 the nodes keep a redo log, on disks that hang, fill, fail, rot and come back old.
+    /// From 31000000000 their power is cut too, and they must come back.
     #[arg(required_unless_present = "script")]
     seed: Option<u64>,
     // This, `--print` and `--show` are for studying one run that has failed, and are off because a sweep needs only

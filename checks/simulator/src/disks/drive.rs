@@ -76,6 +76,11 @@ impl Drive {
         }
     }
 
+    /// Nothing befalls it before its node next starts.
+    pub fn forget_fate(&mut self) {
+        self.fate = None;
+    }
+
     /// Keeps what a power cut would have left, in the place of some earlier state.
     pub fn remember(&mut self, image: &Platter, dice: &mut Dice) {
         if self.past.len() == PAST_MAX {

@@ -7,13 +7,15 @@ use super::truth::{Truth, places};
 use crate::Violation;
 use crate::audit::held;
 use crate::dice::Dice;
+use farline_protocol::model::history::History;
 use farline_protocol::model::ids::{CutNumber, ShardId};
 use farline_protocol::model::reach::{CATALOG, Origin, Reach};
 use farline_protocol::model::receipt::{DiskId, Receipt};
+use farline_protocol::model::stock::Stock;
 use farline_protocol::model::table::Place;
-use farline_protocol::redo::{self, Label, Survey};
-use std::collections::BTreeSet;
+use farline_protocol::redo::{self, Label, Proof, Survey};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 /// A disk after a power cut, and what can be read on it.
 #[derive(Debug)]
@@ -22,6 +24,8 @@ pub struct Found {
     pub platter: Platter,
     pub label: Option<Label>,
     survey: Survey,
+    /// What it would tell a recovery.
+    stock: Stock,
     pub reaches: Vec<Reach>,
 }
 
@@ -29,7 +33,10 @@ impl Found {
     pub fn read(address: SocketAddr, mut platter: Platter, origin: Origin) -> Found {
         let survey = redo::survey(&mut platter).expect("a platter by itself never fails");
         let reaches = survey.reaches(origin);
-        Found { address, label: Label::read(&mut platter).ok(), platter, survey, reaches }
+        let label = Label::read(&mut platter).ok();
+        let blank = || Label { disk: DiskId(0), seal: History::FIRST, receipt: None, holders: Vec::new() };
+        let stock = label.clone().unwrap_or_else(blank).stock(Some(survey.holdings()));
+        Found { address, label, platter, survey, stock, reaches }
     }
 
     pub fn reaches(&self, shard: ShardId, cut: CutNumber) -> bool {
@@ -51,6 +58,10 @@ fn addresses(disks: &[&Found]) -> Vec<SocketAddr> {
     disks.iter().map(|disk| disk.address).collect()
 }
 
+fn stocks<'a>(disks: &[&'a Found]) -> Vec<&'a Stock> {
+    disks.iter().map(|disk| &disk.stock).collect()
+}
+
 impl Judge<'_> {
     fn shards(self) -> impl Iterator<Item = ShardId> {
         (0..self.shard_count).map(ShardId).chain([CATALOG])
@@ -61,15 +72,14 @@ impl Judge<'_> {
         self.truth.last_change(self.durable)
     }
 
-    pub fn newest_receipt<'a>(self, disks: &[&'a Found]) -> Option<&'a Receipt> {
-        let receipts = disks.iter().filter_map(|disk| disk.label.as_ref()?.receipt.as_deref());
-        receipts.filter(|it| it.origin == self.origin.cluster).max_by_key(|it| it.number)
+    pub fn newest_receipt(self, disks: &[&Found]) -> Option<Arc<Receipt>> {
+        Proof(&stocks(disks)).newest_receipt(self.origin.cluster).cloned()
     }
 
-    /// R: the highest cut that every shard reaches on some disk.
-    fn highest_cut(self, disks: &[&Found]) -> Option<CutNumber> {
-        let ends = BTreeSet::from_iter(disks.iter().flat_map(|disk| &disk.reaches).map(|reach| reach.last));
-        ends.into_iter().rfind(|&cut| self.is_reached(disks, cut))
+    /// R, as a recovery finds it, unless that is not in the present history.
+    fn highest_cut(self, disks: &[&Found], receipt: &Receipt) -> Option<CutNumber> {
+        let (origin, cut) = Proof(&stocks(disks)).highest_cut(receipt, self.shard_count)?;
+        Some(cut).filter(|_| origin == self.origin && self.is_reached(disks, cut))
     }
 
     pub fn is_reached(self, disks: &[&Found], cut: CutNumber) -> bool {
@@ -85,7 +95,7 @@ impl Judge<'_> {
         if receipt.claim.cut < Some(owed) {
             return Err(format!("{} would have only the receipt {receipt:?}", left()));
         }
-        let highest = self.highest_cut(disks);
+        let highest = self.highest_cut(disks, &receipt);
         highest.filter(|_| highest >= receipt.claim.cut).ok_or_else(|| {
             let cut = receipt.claim.cut.expect("it is no less than what is owed");
             let short = self.shards().find(|&it| !disks.iter().any(|disk| disk.reaches(it, cut)));
@@ -100,10 +110,8 @@ impl Judge<'_> {
     /// Any number of disks are missing, and none of these is faulty. A recovery may refuse, but must not go by a receipt
     /// that is too old. Returns whether it would go ahead.
     pub fn require_no_false_proof(self, disks: &[&Found]) -> Result<bool, Violation> {
-        let is_present =
-            |id: DiskId| disks.iter().any(|it| it.label.as_ref().is_some_and(|it| it.disk == id));
         let Some(receipt) = self.newest_receipt(disks) else { return Ok(false) };
-        let is_proof = receipt.roll.has_majority(is_present) && receipt.former.has_majority(is_present);
+        let is_proof = Proof(&stocks(disks)).vouches_for(&receipt);
         if is_proof && receipt.claim.cut < Some(self.owed()) {
             let (durable, disks) = (self.durable, addresses(disks));
             return Err(format!(

@@ -3,7 +3,12 @@
 //! A `script` says what they are like, and `weaving` writes one for a seed. Each `drive` runs the shipped log on a
 //! `platter`, through a `session` that brings the faults. `trials` keep asking the `judge` what a power cut would leave,
 //! and `truth` knows what that should be.
+//!
+//! Some runs end in a `blackout`, in which the power fails in earnest. `darkness` then audits each recovery, and a `clerk` is the client.
 
+mod blackout;
+mod clerk;
+mod darkness;
 mod drive;
 mod judge;
 mod platter;
@@ -13,6 +18,8 @@ mod trials;
 mod truth;
 mod weaving;
 
+pub use darkness::Darkness;
+
 use crate::Violation;
 use crate::diary::Detail;
 use crate::dice::{Dice, millis};
@@ -20,6 +27,8 @@ use crate::stage::ProcessId;
 use crate::world::World;
 use drive::Drive;
 use farline_protocol::Time;
+use farline_protocol::map::Map;
+use farline_protocol::model::history::History;
 use farline_protocol::model::ids::{CutNumber, Epoch};
 use farline_protocol::model::reach::Origin;
 use farline_protocol::model::rescued::Rescued;
@@ -51,8 +60,11 @@ pub struct Disks {
     durable: Option<CutNumber>,
     /// The disks that have lost synced bytes, with the last cut of which they may have said too much.
     faulty: BTreeMap<SocketAddr, CutNumber>,
-    /// Only a new history can tell the cuts up to this one from those that a salvage has undone or changed (P14).
-    salvaged_until: CutNumber,
+    /// The truth has every state of this history after this cut, and of those that recoveries have begun since.
+    known_in: History,
+    known_after: CutNumber,
+    /// The first cut of the last recovery.
+    comeback_began: Option<CutNumber>,
     next_trial: Time,
 }
 
@@ -68,9 +80,17 @@ impl Disks {
             last_turns: BTreeMap::new(),
             durable: None,
             faulty: BTreeMap::new(),
-            salvaged_until: CutNumber(0),
+            known_in: History::FIRST,
+            known_after: CutNumber(0),
+            comeback_began: None,
             next_trial: Time::ZERO,
         }
+    }
+
+    /// A recovery has opened this map.
+    fn begin_cluster(&mut self, map: &Map) {
+        (self.origin, self.epoch) = (Origin { cluster: map.cluster, history: map.history }, map.epoch);
+        (self.durable, self.last_turns, self.comeback_began) = (None, BTreeMap::new(), Some(map.began));
     }
 }
 
@@ -85,6 +105,9 @@ impl World {
 
     /// Follows each turn of a node.
     pub fn run_disk(&mut self, id: ProcessId) -> Result<(), Violation> {
+        if self.darkness.is_some() && self.hosts.contains_key(&id) {
+            self.audit_comeback(id)?;
+        }
         let (Some(disks), Some(host)) = (&mut self.disks, self.hosts.get_mut(&id)) else { return Ok(()) };
         let (now, born, drive) =
             (self.stage.now, self.stage[id].born, disks.drives.entry(host.member.address));
@@ -100,11 +123,18 @@ impl World {
             let origin = Origin { cluster: latest.cluster, history: latest.history };
             if std::mem::replace(&mut disks.origin, origin) != origin {
                 (disks.truth, disks.durable, disks.last_turns) = Default::default();
+                (disks.known_in, disks.known_after) = (latest.history, latest.began);
+                // P14: an operator has said that these have ended, so their receipts may be struck from the rolls.
+                let is_left_out = |it: &&SocketAddr| {
+                    latest.active().all(|member| latest.members[member.index()].address != **it)
+                };
+                let left_out =
+                    disks.drives.keys().filter(is_left_out).filter(|_| latest.history != History::FIRST);
+                disks.faulty.extend(left_out.map(|&address| (address, latest.began)));
             }
-            let before = self.maps.iter().rev().nth(1).map(|(_, map)| &map.losses);
-            if latest.began < disks.truth.highest || before.is_some_and(|it| *it != latest.losses) {
-                disks.salvaged_until = disks.truth.highest.max(latest.began);
-                disks.truth.undo_after(latest);
+            // A salvage begins a history only once there has been a receipt.
+            if latest.began < disks.truth.highest {
+                disks.truth.undo_after(latest.began);
             }
         }
         if (map.cluster, map.history) != (disks.origin.cluster, disks.origin.history) {
@@ -136,7 +166,7 @@ impl World {
         let has_risen = owed(durable) > owed(disks.durable);
         disks.durable = disks.durable.max(durable);
         self.stage.diary.add("disk: durable rises", has_risen.into());
-        if now >= disks.next_trial || (has_risen && disks.dice.bool()) {
+        if self.darkness.is_none() && (now >= disks.next_trial || (has_risen && disks.dice.bool())) {
             disks.next_trial = now + disks.dice.up_to(TRIAL_INTERVAL_MAX);
             disks.try_disks(latest, &mut self.stage.diary)?;
         }

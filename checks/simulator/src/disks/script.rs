@@ -51,6 +51,56 @@ impl Fate {
     pub const ALL: [Fate; 3] = [Fate::Old, Fate::Damaged, Fate::Empty];
 }
 
+/// The end of a run in which the power fails, once or more.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Blackout {
+    pub cuts: Vec<PowerCut>,
+}
+
+/// Machines go by their places among those that have had a node, counted round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PowerCut {
+    /// These keep their power, unless fewer than three would then lose it.
+    pub spares: Vec<usize>,
+    /// What befalls their disks, as long as no more than two machines' are faulty. With no fate, the machine stays away.
+    pub fates: Vec<(usize, Option<Fate>)>,
+    /// How many changes the configuration store forgets.
+    pub store_loses: usize,
+    /// Whether the nodes come back at other addresses, and whether only their processes have ended.
+    pub moves: bool,
+    pub keeps_boot: bool,
+    pub restarts_within: Span,
+    /// It strikes some of the disks as their nodes start.
+    pub disk_fault: Option<DiskFault>,
+    /// The next cut comes so long after the recovery has begun. Otherwise the cluster `then` takes updates for so long.
+    pub again: Option<Span>,
+    pub then: Span,
+}
+
+impl Blackout {
+    pub fn draw(dice: &mut Dice) -> Blackout {
+        Blackout { cuts: (0..dice.u8(1..=5)).map(|_| PowerCut::draw(dice)).collect() }
+    }
+}
+
+impl PowerCut {
+    fn draw(dice: &mut Dice) -> PowerCut {
+        let fate = |dice: &mut Dice| (dice.usize(..24), (!dice.one_in(3)).then(|| dice.pick(&Fate::ALL)));
+        let span = |dice: &mut Dice, least, most| Span::rounded(dice.time(millis(least), millis(most)));
+        PowerCut {
+            spares: (0..dice.pick(&[0, 0, 0, 0, 0, 0, 1, 2])).map(|_| dice.usize(..24)).collect(),
+            fates: (0..dice.pick(&[0, 0, 1, 2, 2])).map(|_| fate(dice)).collect(),
+            store_loses: dice.pick(&[0, 0, 0, 0, 0, 1, 3, 1000]),
+            moves: dice.one_in(4),
+            keeps_boot: dice.one_in(3),
+            restarts_within: span(dice, 10, 8000),
+            disk_fault: dice.one_in(4).then(|| DiskFault::draw(dice)).filter(|&it| it != DiskFault::Rot),
+            again: dice.one_in(3).then(|| span(dice, 20, 1500)),
+            then: span(dice, 10, 4000),
+        }
+    }
+}
+
 impl DiskPlan {
     /// The sizes are so small that tables of a few records fill files, renew their bases and overflow the queue.
     pub fn draw(dice: &mut Dice) -> DiskPlan {

@@ -96,10 +96,6 @@ impl Disks {
         let named = judge.newest_receipt(&left).and_then(|receipt| receipt.claim.cut);
         let is_whole = |&cut: &CutNumber| judge.is_reached(&left, cut);
         let cut = named.filter(|_| dice.one_in(4)).filter(is_whole).unwrap_or(highest);
-        if cut <= self.salvaged_until {
-            diary.count("judge: a salvage has given that cut two states");
-            return Ok(());
-        }
         let none = Rescued::default();
         let compared = judge.require_state(&left, cut, |place| map.losses_but(&none).is_lost(place), dice)?;
         diary.add("judge: records replayed and compared", compared);

@@ -2,7 +2,6 @@
 
 use crate::audit::held;
 use crate::stage::Process;
-use farline_protocol::map::Map;
 use farline_protocol::model::ids::{CutNumber, TableId};
 use farline_protocol::model::table::{Place, TableEntry};
 use farline_protocol::node::Node;
@@ -64,9 +63,9 @@ impl Truth {
         }
     }
 
-    /// Forgets the cuts that a salvage has undone, since `map` gives their numbers to others.
-    pub fn undo_after(&mut self, map: &Map) {
-        let next = map.began.next();
+    /// Forgets the cuts that a salvage or a recovery has undone.
+    pub fn undo_after(&mut self, kept: CutNumber) {
+        let next = kept.next();
         self.versions.values_mut().for_each(|versions| drop(versions.split_off(&next)));
         drop((self.tables.split_off(&next), self.changes.split_off(&next)));
     }

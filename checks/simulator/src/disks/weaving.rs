@@ -1,6 +1,6 @@
 //! Writes the script of a seed with disks: that of a seed of some other range, with disk faults woven in.
 
-use super::script::{DiskFault, DiskPlan, Fate};
+use super::script::{Blackout, DiskFault, DiskPlan, Fate};
 use crate::dice::{Dice, millis};
 use crate::faults::script::{Extent, Fault, Script, Span, Step, Victim};
 use crate::plan::{
@@ -53,6 +53,21 @@ fn restarts(dice: &mut Dice, node_count: usize) -> Vec<Step> {
 }
 
 impl Script {
+    /// That of a seed with disks, cut short at any step by a blackout.
+    pub(crate) fn draw_with_blackout(seed: u64) -> Script {
+        let (dice, mut script) = (&mut Dice::for_purpose(seed, "blackout"), Script::draw_with_disks(seed));
+        script.steps.truncate(dice.usize(..=script.steps.len().min(40)));
+        let pause = Step::Wait(Span::rounded(dice.time(millis(10), millis(1500))));
+        script.steps.extend([
+            Step::Load,
+            pause.clone(),
+            Step::Load,
+            pause,
+            Step::Blackout(Blackout::draw(dice)),
+        ]);
+        script
+    }
+
     pub(crate) fn draw_with_disks(seed: u64) -> Script {
         let dice = &mut Dice::for_purpose(seed, "disk faults");
         let Script { mut plan, steps: others, .. } =

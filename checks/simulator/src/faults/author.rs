@@ -11,7 +11,7 @@ use super::script::{
 };
 use crate::dice::{Dice, micros, millis};
 use crate::network::paths::{REGISTER, WORKERS};
-use crate::plan::{CRASHING_SEEDS, DISK_SEEDS, Plan, has_hiccups};
+use crate::plan::{BLACKOUT_SEEDS, CRASHING_SEEDS, DISK_SEEDS, Plan, has_hiccups};
 use crate::stage::Machine;
 use farline_protocol::map::COPIES;
 use std::collections::BTreeSet;
@@ -25,6 +25,8 @@ impl Script {
     pub fn draw(seed: u64) -> Script {
         if DISK_SEEDS.contains(&seed) {
             return Script::draw_with_disks(seed);
+        } else if BLACKOUT_SEEDS.contains(&seed) {
+            return Script::draw_with_blackout(seed);
         }
         Script::draw_for(seed, |plan| plan)
     }

@@ -48,6 +48,8 @@ impl World {
                 self.stage.rouse(id);
             }
             Remedy::Wake(_) | Remedy::EndLag => {}
+            // A blackout has ended the workers for good, and starts the nodes itself.
+            Remedy::ReplaceWorker(_) | Remedy::RestartNode(_) if self.darkness.is_some() => {}
             Remedy::ReplaceWorker(number) => drop(self.add_worker(number)),
             Remedy::RestartNode(address) => {
                 self.stage.diary.count("fault: node restarted");

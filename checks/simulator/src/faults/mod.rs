@@ -41,6 +41,7 @@ impl World {
             Step::Wait(span) => Some(self.run_for(span.0)?),
             &Step::Await(moment, within) => self.await_moment(moment, within.0)?.then_some(()),
             Step::Strike(fault) => self.strike(index, fault)?,
+            Step::Blackout(blackout) => Some(self.black_out(blackout)?),
             Step::Mend => self.mend()?.then_some(()),
             Step::StrikeToo(fault) => {
                 let first = self.watch.struck;

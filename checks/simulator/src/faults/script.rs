@@ -3,7 +3,7 @@
 //! A script is complete before the run starts, so nothing that the protocol does can change it. It names
 //! machines, nodes and roles, and says nothing of how a map is laid out.
 
-use crate::disks::script::DiskFault;
+use crate::disks::script::{Blackout, DiskFault};
 use crate::plan::Plan;
 use crate::stage::Machine;
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,8 @@ pub enum Step {
     StrikeToo(Fault),
     /// Waits until the cluster has settled, and salvages it if it cannot.
     Mend,
+    /// The power fails, and the run ends with the recoveries from that.
+    Blackout(Blackout),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

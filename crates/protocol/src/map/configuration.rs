@@ -204,6 +204,7 @@ impl Configuration {
             given_up: self.giving_up(false),
             is_in_doubt: false,
             returning: Vec::new(),
+            history: self.map().map_or(self.history, |map| map.history.max(self.history)),
             ..self.clone()
         }
     }

@@ -148,6 +148,11 @@ impl Receipt {
         self.claim.cut.zip(self.earlier.last()).is_some_and(|(cut, &(_, last_kept))| cut <= last_kept)
     }
 
+    /// Whether a salvage or a repair has begun its history, and nothing of that has been covered yet.
+    fn follows_operators_word(&self) -> bool {
+        self.names_earlier_history() && self.foundings.last().is_none_or(|it| it.0 != self.number.history)
+    }
+
     /// Whether a majority of each of its rolls are such disks. P7 asks that of those which have synced it, and P12 of
     /// those which a recovery finds.
     pub fn has_majorities(&self, is_such: impl Fn(DiskId) -> bool) -> bool {
@@ -195,7 +200,12 @@ impl Issue {
         let ended = (last.number.history != history).then_some((last.number.history, applied));
         let earlier = last.earlier.iter().copied().chain(ended).collect();
         let former = if self.is_last_in_force { &last.roll } else { &last.former };
-        let former = if Rule::P6.holds() { former } else { &roll }.clone();
+        let mut former = if Rule::P6.holds() { former } else { &roll }.clone();
+        let is_enrolled = |disk| roll.disks().iter().any(|it| it.disk == disk);
+        // P14: an operator has said that their members have ended, and no receipt could come into force without them.
+        if last.follows_operators_word() && !former.has_majority(is_enrolled) {
+            former = roll.clone();
+        }
         Receipt {
             origin: last.origin,
             number,

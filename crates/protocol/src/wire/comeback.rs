@@ -105,7 +105,7 @@ pub struct Order {
     pub outage: u64,
     /// P14: the addresses of the nodes that have ended, and whose disks are to be struck from the rolls.
     pub without: Vec<SocketAddr>,
-    /// Whether any R will do, even if no disk is struck.
+    /// Whether any R will do.
     pub is_forced: bool,
     /// Whether no table is to be kept.
     pub is_empty: bool,

@@ -14,6 +14,7 @@ use crate::node::strain::Strain;
 use crate::timing::{FAREWELL, OBJECTION_TIME, POLL_INTERVAL};
 use crate::wire::message::Request;
 use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -119,7 +120,14 @@ impl Reconfiguration {
         {
             // A witness may have to finish one read, make another, and then swap.
             let unopposed_at = shared.now + OBJECTION_TIME + 3 * self.store.response_time;
-            let history = self.store.known.history.max(opened.map.history);
+            let mut history = self.store.known.history.max(opened.map.history);
+            // P14: a salvage changes records without a cut, and may give an undone cut's number to another.
+            if !given_up.is_empty()
+                && replica.metadata().is_some_and(|it| it.receipt.is_some())
+                && Rule::P14.holds()
+            {
+                history = history.next(shared.random.u64(..));
+            }
             self.proposal = Some(Proposal::new(history, epoch, opened, given_up, unopposed_at));
         }
         Ok(())

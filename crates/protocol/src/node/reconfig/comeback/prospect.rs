@@ -14,6 +14,7 @@ impl Findings<'_> {
             plain.clone(),
             Order { without: without.clone(), ..plain.clone() },
             Order { is_forced: true, ..plain.clone() },
+            Order { without: without.clone(), is_forced: true, ..plain.clone() },
             Order { without, is_empty: true, ..plain },
         ];
         let way = orders.iter().find_map(|order| Some((order, self.verdict(Some(order)).ok()?)));

@@ -148,7 +148,9 @@ impl<'a> Findings<'a> {
         }
         let (proof, rolls) = (Proof(&self.stocks), self.strike(&receipt, without));
         let struck = Receipt { roll: rolls[0].clone(), former: rolls[1].clone(), ..Receipt::clone(&receipt) };
-        if !proof.vouches_for(&struck) {
+        // The last receipt in force may be on the disks that are struck, and on any one other.
+        let are_all_found = || rolls.iter().flat_map(Roll::disks).all(|it| self.is_found(it));
+        if !proof.vouches_for(&struck) || !(proof.vouches_for(&receipt) || are_all_found()) {
             let missing = list(&self.missing(&[&struck.roll, &struck.former]));
             return Err(format!(
                 "too few disks have been found to tell which is the last state, without {missing}"
@@ -157,7 +159,7 @@ impl<'a> Findings<'a> {
         let shard_count = proof.shard_count(&receipt).max(self.shard_count_min);
         let state = proof.highest_cut(&receipt, shard_count).filter(|_| !is_empty);
         let cut = state.map(|(_, cut)| cut);
-        let is_forced = order.is_some_and(|it| it.is_forced || it.is_empty || !it.without.is_empty());
+        let is_forced = order.is_some_and(|it| it.is_forced || it.is_empty);
         if cut.is_none() && !is_empty {
             return Err("the disks that have been found do not have every shard in any one state".into());
         } else if cut < receipt.claim.cut && !is_forced && Rule::P12.holds() {
