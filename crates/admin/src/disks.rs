@@ -72,7 +72,7 @@ impl Disk<'_> {
     }
 
     fn catalog(&mut self, at: (Origin, CutNumber)) -> Result<Catalog, String> {
-        redo::replay_catalog(&mut self.files, &self.survey, at)
+        redo::replay_catalog(&self.survey, at)
     }
 
     /// Compares it with the `sums` that are known, and adds those that are not.

@@ -11,6 +11,7 @@ pub mod map;
 pub mod model;
 pub mod node;
 pub mod redo;
+mod thread_pool;
 pub mod timing;
 pub mod wire;
 

@@ -137,7 +137,7 @@ impl Judge<'_> {
         (0..self.shard_count).map(ShardId).for_each(|shard| shards_of[source_of(shard)].push(shard));
         let name = |disk: &Found| format!("replaying the disk of {} as far as cut {cut}", disk.address);
         let (disk, state) = (disks[source_of(CATALOG)], (self.origin, cut));
-        let catalog = redo::replay_catalog(&mut disk.platter.clone(), &disk.survey, state);
+        let catalog = redo::replay_catalog(&disk.survey, state);
         let catalog = catalog.map_err(|error| format!("{} fails: {error}", name(disk)))?;
         if catalog.tables != *tables {
             return Err(format!("{} gives {:?}, and not {tables:?}", name(disk), catalog.tables));

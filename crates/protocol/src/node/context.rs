@@ -11,6 +11,7 @@ use crate::node::delays::{Clock, Delays, Gauge, Part};
 use crate::node::scan::Scan;
 use crate::node::strain::Strain;
 use crate::redo::{Feed, Sizes};
+pub use crate::thread_pool::ThreadPool;
 use crate::wire::message::{self, MetadataVersion, Response};
 use crate::wire::tags;
 use farline_verbs::rules::Rule;
@@ -75,12 +76,6 @@ pub enum Effect {
     Job(RpcId, JobId, Option<Job>),
     /// The node has been drained, and its process may end.
     Exit,
-}
-
-/// Runs tasks that have nothing to do with each other, on whatever threads the host has.
-pub trait ThreadPool: std::fmt::Debug + Send + Sync {
-    /// Returns when all have finished.
-    fn run(&self, tasks: &mut dyn Iterator<Item = Box<dyn FnOnce() + Send + '_>>);
 }
 
 /// What a node is started with.

@@ -14,6 +14,7 @@ use crate::model::reach::Origin;
 use crate::model::receipt::Receipt;
 use crate::model::stock::Stock;
 use crate::model::table::Shape;
+use crate::thread_pool::ThreadPool;
 use farline_verbs::Region;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,7 +36,13 @@ pub enum Errand {
     /// Read the catalog after this cut.
     Catalog(Origin, CutNumber),
     /// P13: fill these tables with these shards, each as it was after its cut.
-    Load(Origin, Vec<(Shape, Arc<Region>)>, Vec<(ShardId, CutNumber)>),
+    Load {
+        origin: Origin,
+        tables: Vec<(Shape, Arc<Region>)>,
+        shards: Vec<(ShardId, CutNumber)>,
+        /// The node's threads, which have nothing else to do, and how many they are.
+        lanes: Option<(Arc<dyn ThreadPool>, usize)>,
+    },
     /// P13: sync this receipt.
     Receive(Arc<Receipt>),
 }
@@ -128,9 +135,12 @@ impl Errands {
             Errand::Look => {}
             Errand::Seal(history) => labeller.seal(now, files, history)?,
             Errand::Catalog(origin, cut) => {
-                return replay::replay_catalog(files, survey, (origin, cut)).map(Some);
+                return replay::replay_catalog(survey, (origin, cut)).map(Some);
             }
-            Errand::Load(origin, tables, shards) => replay::load(files, survey, origin, &tables, &shards)?,
+            Errand::Load { origin, tables, shards, lanes } => {
+                let lanes = lanes.as_ref().map(|(pool, count)| (&**pool, *count));
+                replay::load(files, survey, origin, &tables, &shards, lanes)?
+            }
             Errand::Receive(receipt) => labeller.receive(now, files, receipt)?,
         }
         Ok(None)

@@ -49,6 +49,11 @@ impl Reader {
         Ok(reader)
     }
 
+    /// Reads a file again from its first frame of notes, which has this offset and heading. A cache may answer.
+    pub fn reopen(number: u64, length: u64, (offset, heading): (u64, Heading)) -> Reader {
+        Reader { name: format::file_name(number), length, offset, heading, body: Vec::new() }
+    }
+
     /// The notes of the next frame, or `None` at the end.
     pub fn next(&mut self, files: &mut dyn Files) -> Result<Option<Vec<Note<'_>>>, Flaw> {
         if self.offset >= self.length {

@@ -1,11 +1,11 @@
 //! Reads all the files of a disk, in order to find its chains and its damage.
 
 use super::files::Files;
-use super::format::{self, Kind};
-use super::ledger::Ledger;
+use super::format::{self, Heading, Kind};
+use super::ledger::{Ledger, Spot};
 use super::reader::{Flaw, Reader};
 use crate::model::ids::{CutNumber, ShardId};
-use crate::model::reach::{Origin, Reach};
+use crate::model::reach::{CATALOG, Origin, Reach};
 use crate::model::stock::Holding;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -18,6 +18,10 @@ pub struct Survey {
     pub(super) sound_bytes: BTreeMap<u64, u64>,
     /// Why some files cannot be read to the end.
     pub(super) flaws: BTreeMap<u64, Flaw>,
+    /// Where the notes of each file begin, and the heading of their first frame.
+    pub(super) beginnings: BTreeMap<u64, (u64, Heading)>,
+    /// The catalog's pieces and chunks. They are few, and would take a further reading of all the files to find.
+    pub(super) catalog_notes: Vec<CatalogNote>,
     /// The last cut that may have changed each shard.
     changes: BTreeMap<(Origin, ShardId), CutNumber>,
     /// The lengths of those that are still to be read.
@@ -25,6 +29,14 @@ pub struct Survey {
     reader: Option<Reader>,
     /// A run may end in the middle of a frame, since the power has failed. That is damage only if the run goes on.
     torn: Option<(u64, Flaw)>,
+}
+
+#[derive(Debug)]
+pub(super) struct CatalogNote {
+    pub spot: Spot,
+    pub cut: CutNumber,
+    pub is_base: bool,
+    pub change: Vec<u8>,
 }
 
 /// Reads every frame on a disk.
@@ -84,6 +96,7 @@ impl Survey {
                 self.flaws
                     .extend(self.torn.take().filter(|_| is_first || self.ledger.has_missed(reader.heading)));
                 self.ledger.begin_file(number, reader.heading);
+                self.beginnings.insert(number, (reader.offset, reader.heading));
                 reader
             }
         };
@@ -96,6 +109,15 @@ impl Survey {
                 if let Kind::Chunk(_) | Kind::Begin = note.kind {
                     let last = self.changes.entry((origin, note.shard)).or_default();
                     *last = note.cut.max(*last);
+                }
+                if let (CATALOG, Kind::Chunk(change) | Kind::Piece(change)) = (note.shard, note.kind) {
+                    let (spot, is_base) = (self.ledger.spot, matches!(note.kind, Kind::Piece(_)));
+                    self.catalog_notes.push(CatalogNote {
+                        spot,
+                        cut: note.cut,
+                        is_base,
+                        change: change.into(),
+                    });
                 }
                 self.ledger.take(note);
             }

@@ -137,6 +137,6 @@ impl Reconfiguration {
         (self.detector, self.obstacle) = (None, None);
         let tables = replica.await_load(shared, outbox, epoch, (map, me), metadata);
         let tables = tables.map_err(|error| format!("it has no room for the tables: {error}"))?;
-        Ok((!shards.is_empty()).then_some(Errand::Load(origin, tables, shards)))
+        Ok((!shards.is_empty()).then_some(Errand::Load { origin, tables, shards, lanes: replica.lanes() }))
     }
 }

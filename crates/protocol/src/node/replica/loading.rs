@@ -5,7 +5,7 @@ use crate::map::Map;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex};
 use crate::model::metadata::Metadata;
 use crate::model::table::Shape;
-use crate::node::context::{Role, Shared};
+use crate::node::context::{Role, Shared, ThreadPool};
 use crate::node::store::Tables;
 use farline_verbs::{Outbox, Region};
 use std::io;
@@ -19,6 +19,11 @@ impl Replica {
             (membership.role.map.cluster, membership.role.map.epoch),
             membership.applier.metadata.last_change,
         ))
+    }
+
+    /// The applier's threads, and how many they are.
+    pub fn lanes(&self) -> Option<(Arc<dyn ThreadPool>, usize)> {
+        self.settings.thread_pool.clone().map(|pool| (pool, self.settings.applier_lanes))
     }
 
     /// Forgets all maps up to `epoch`, and returns empty tables for its place in a later one.

@@ -133,7 +133,7 @@ impl Story {
         self.disks.values().find_map(|disk| {
             let mut disk = disk.after_power_cut();
             let survey = redo::survey(&mut disk).unwrap();
-            redo::replay_catalog(&mut disk, &survey, (self.origin(), cut)).ok()
+            redo::replay_catalog(&survey, (self.origin(), cut)).ok()
         })
     }
 

@@ -56,7 +56,7 @@ fn assert_replays(name: &str) {
     let origin = survey.origins().pop_last().unwrap();
     for cut in expected.lines().filter_map(|line| line.strip_prefix("cut ")) {
         let at = (origin, CutNumber(cut.parse().unwrap()));
-        let catalog = redo::replay_catalog(&mut disk, &survey, at).unwrap();
+        let catalog = redo::replay_catalog(&survey, at).unwrap();
         let shards = Vec::from_iter((0..catalog.facts.shards).map(ShardId));
         let replayed = redo::replay(&mut disk, &survey, at, catalog, &shards).unwrap();
         let (mut scan, mut ids) = (Scan::of_replayed(&replayed), BTreeMap::<_, Vec<_>>::new());
