@@ -2,7 +2,7 @@
 
 mod sources;
 
-use farline_simulator::{DISK_SEEDS, Detail, Script, Summary, run, sweep};
+use farline_simulator::{BLACKOUT_SEEDS, DISK_SEEDS, Detail, Script, Summary, run, sweep};
 use std::time::Duration;
 
 const FIXED_SEEDS: usize = 60;
@@ -32,6 +32,20 @@ const MUST_HAPPEN: [&str; 20] = [
     "end: every change is durable",
 ];
 
+const BLACKOUTS: usize = 24;
+const MUST_HAPPEN_IN_BLACKOUTS: [&str; 10] = [
+    "comeback: at an order",
+    "comeback: by itself",
+    "comeback: has lost updates that were not durable",
+    "comeback: has replicas to copy",
+    "comeback: records loaded and compared",
+    "end: durable after a power cut",
+    "fault: a machine stays away after a power cut",
+    "fault: power cut in a recovery",
+    "fault: power cut that spares some",
+    "fault: the register goes back in a power cut",
+];
+
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(2, usize::from)
 }
@@ -58,6 +72,16 @@ fn fixed_seeds_with_disks_lose_nothing_that_is_durable_and_meet_every_fault() {
 #[test]
 fn new_seeds_with_disks_lose_nothing_that_is_durable() {
     require_all_pass(sources::new_seeds(DISK_SEEDS).take(NEW_SEEDS));
+}
+
+#[test]
+fn after_power_cuts_it_comes_back_to_one_committed_state_with_all_that_was_durable() {
+    let summary = require_all_pass(
+        BLACKOUT_SEEDS.take(BLACKOUTS).chain(sources::new_seeds(BLACKOUT_SEEDS).take(NEW_SEEDS / 2)),
+    );
+    let rare =
+        Vec::from_iter(MUST_HAPPEN_IN_BLACKOUTS.iter().filter(|&&what| summary.counts.get(what) < Some(&2)));
+    assert!(rare.is_empty(), "{summary}\nThese hardly happened: {rare:#?}");
 }
 
 #[test]
@@ -127,6 +151,12 @@ mod without {
     #[test]
     fn p7_durable_only_when_the_receipt_is_synced() {
         some_run_loses_what_is_durable(Rule::P7, "would have", Script::draw);
+    }
+
+    #[test]
+    fn p10_it_goes_back_by_itself_only_when_every_member_has_ended() {
+        let blackout = |seed| Script::draw(seed - DISK_SEEDS.start + BLACKOUT_SEEDS.start);
+        some_run_loses_what_is_durable(Rule::P10, "though a member lives", blackout);
     }
 
     #[test]

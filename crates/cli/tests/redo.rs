@@ -324,6 +324,32 @@ fn without_two_disks_status_names_the_one_command_that_brings_it_back() {
 }
 
 #[test]
+fn a_salvage_goes_on_without_three_disks_and_its_losses_outlast_a_power_cut() {
+    let mut logged = Logged::start(5);
+    logged.confirm_a_total();
+    let before = map(logged.cluster.name());
+    let sequencer = before.members[before.sequencer().index()].pid;
+    let gone = Vec::from_iter((0..5).filter(|&disk| logged.pids[disk] != sequencer).take(3));
+    gone.iter().for_each(|&disk| stop(logged.pids[disk]));
+    gone.iter().for_each(|&disk| signal(logged.pids[disk], Signal::KILL));
+    let is_gone = |pid| gone.iter().any(|&disk| logged.pids[disk] == pid);
+    let addresses = before.members.iter().filter(|it| is_gone(it.pid)).map(|it| it.address.to_string());
+    let salvage = format!("salvage --confirm-ended --give-up {}", Vec::from_iter(addresses).join(","));
+    logged.await_offer();
+    succeed(&mut logged.farline(&salvage));
+    gone.iter().for_each(|&disk| fs::remove_dir_all(logged.disk(disk)).unwrap());
+    gone.iter().for_each(|&disk| logged.start_node(disk));
+    wait_until("they have joined", || map(logged.cluster.name()).members.len() == 5);
+    succeed(&mut logged.farline("sync"));
+
+    let losses = map(logged.cluster.name()).losses;
+    logged.kill_all();
+    (0..5).for_each(|disk| logged.start_node(disk));
+    wait_until("it is back", || map(logged.cluster.name()).cluster != before.cluster);
+    assert!(!losses.is_empty() && map(logged.cluster.name()).losses == losses);
+}
+
+#[test]
 fn while_members_live_status_says_what_a_recovery_and_a_salvage_would_each_lose() {
     let mut logged = Logged::start(5);
     logged.confirm_a_total();

@@ -12,7 +12,6 @@ use crate::network::paths::{self, WORKERS, machine_of};
 use crate::stage::Machine;
 use crate::world::World;
 use farline_protocol::map::{COPIES, Map};
-use farline_protocol::model::ids::CutNumber;
 use farline_protocol::wire::comeback::{Order, Phase};
 use farline_protocol::wire::message::Request;
 use std::collections::BTreeSet;
@@ -36,7 +35,7 @@ impl World {
             return Ok(());
         }
         disks.drives.values_mut().for_each(Drive::forget_fate);
-        self.darkness = Some(Darkness { struck, ..Darkness::default() });
+        self.darkness = Some(Darkness { struck, struck_at: disks.truth.highest, ..Darkness::default() });
         for id in Vec::from_iter(std::mem::take(&mut self.workers).into_keys()) {
             self.network.bury(&mut self.stage, id, Farewell::Reset);
         }
@@ -72,8 +71,11 @@ impl World {
         let disks = self.disks.as_mut().expect("the run has disks");
         let (owed, mut dice) =
             (disks.durable.map(|cut| disks.truth.last_change(cut)), Dice::new(disks.dice.u64(..)));
-        let (is_covered_anew, darkness) =
-            (disks.durable >= disks.comeback_began.or(Some(CutNumber::END)), self.darkness());
+        let (highest, darkness) =
+            (disks.truth.highest, self.darkness.as_mut().expect("the power has been cut"));
+        let began = disks.comeback_began.filter(|&began| Some(began) <= disks.durable);
+        let is_covered_anew = owed.max(began) > Some(darkness.struck_at);
+        darkness.struck_at = highest;
         darkness.owed = darkness.owed.max(owed);
         darkness.struck.retain(|_| !is_covered_anew);
         let machines = Vec::from_iter(BTreeSet::from_iter(self.drives().keys().map(|&it| machine_of(it))));
@@ -107,7 +109,8 @@ impl World {
                 );
             }
         }
-        if cut.store_loses > 0 && self.hosts.is_empty() {
+        // Without a map or a receipt, the nodes would rightly wait for all their founders.
+        if cut.store_loses > 0 && self.hosts.is_empty() && self.darkness().owed.is_some() {
             self.stage.diary.count("fault: the register goes back in a power cut");
             self.config_store.go_back(cut.store_loses);
         }

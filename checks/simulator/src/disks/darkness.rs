@@ -26,6 +26,8 @@ pub struct Darkness {
     pub owed: Option<CutNumber>,
     /// The machines whose disks may have lost something, or are away, since the last cut that became durable without them.
     pub struck: BTreeSet<Machine>,
+    /// The highest cut when the last of those was struck.
+    pub struck_at: CutNumber,
     /// The members that have outlived the last power cut.
     pub survivors: BTreeSet<ProcessId>,
     /// Whether the operator has given an order since the last recovery, and whether that may lose what was durable.
@@ -41,7 +43,14 @@ impl World {
     pub(super) fn audit_comeback(&mut self, id: ProcessId) -> Result<(), Violation> {
         let node = &self.hosts[&id].node;
         let Some((map, metadata)) = node.map().zip(node.metadata()) else { return Ok(()) };
-        if self.maps.iter().all(|(_, known)| known.cluster != map.cluster) {
+        // Founders with empty disks may draw a map, which does no harm until its cluster serves.
+        let is_in_use = metadata.receipt.as_ref().is_some_and(|it| !it.foundings.is_empty())
+            || self
+                .config_store
+                .value()
+                .map()
+                .is_some_and(|it| it.cluster == map.cluster && !self.config_store.value().is_unused);
+        if is_in_use && self.maps.iter().all(|(_, known)| known.cluster != map.cluster) {
             self.note_comeback(Arc::new(map.clone()), &metadata.clone())?;
         }
         let (host, darkness) = (&self.hosts[&id], self.darkness.as_mut().expect("the power has been cut"));

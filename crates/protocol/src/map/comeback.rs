@@ -4,6 +4,9 @@ use super::arrangement::{COPIES, Follower, Map, Placement};
 use super::configuration::{Configuration, Opened};
 use super::lineage::{GivenUp, Lineage, with};
 use crate::model::ids::MemberIndex;
+use crate::model::reach::Origin;
+use crate::model::receipt::Receipt;
+use farline_verbs::rules::Rule;
 use std::sync::Arc;
 
 impl Map {
@@ -53,12 +56,24 @@ impl Configuration {
         self.map().map_or(0, |map| map.digest())
     }
 
-    /// The same with the first map of a recovery. That gives up the stored cluster, and the one that the disks knew last.
-    pub(crate) fn come_back(&self, map: &Arc<Map>, last_cluster: u64) -> Configuration {
+    /// P10: whether its map is of a cluster that knows nothing of a disk with this receipt, as when nodes with empty disks
+    /// have founded one in a store that has been emptied. To join that would be to delete the disk's log.
+    pub(crate) fn is_foreign_to(&self, receipt: &Receipt) -> bool {
+        let is_given_up = |cluster| self.given_up.iter().any(|it| it.cluster == cluster && !it.as_unused);
+        let is_known =
+            |map: &Map| receipt.line().any(|(it, _)| it.cluster == map.cluster || is_given_up(it.cluster));
+        self.map().is_some_and(|map| !is_known(map))
+            && self.stopped.is_none()
+            && !self.is_for_restore
+            && Rule::P10.holds()
+    }
+
+    /// The same with the first map of a recovery. That gives up the stored cluster, and those that the `last` receipt knew.
+    pub(crate) fn come_back(&self, map: &Arc<Map>, last: &Receipt) -> Configuration {
         let mut given_up = self.giving_up(false);
-        if self.map().is_none_or(|map| map.cluster != last_cluster) {
-            let last = GivenUp { cluster: last_cluster, through: self.proposed, as_unused: false };
-            given_up = with(&given_up, last);
+        for (Origin { cluster, .. }, _) in last.line() {
+            given_up.retain(|it| it.cluster != cluster);
+            given_up = with(&given_up, GivenUp { cluster, through: self.proposed, as_unused: false });
         }
         let opened = Opened { lineage: Lineage::after(&given_up), ..Opened::first(Arc::clone(map)) };
         Configuration {

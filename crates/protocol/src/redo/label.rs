@@ -198,11 +198,9 @@ impl Labeller {
             .ok_or("a later recovery has sealed it".into())
     }
 
-    /// Once the file has been read: the cluster of its receipt, if that names a cut.
-    pub(super) fn last_cluster(&self) -> Option<Option<u64>> {
-        Some(
-            self.label()?.receipt.as_ref().filter(|it| it.claim.cut.is_some()).map(|it| it.made_in().cluster),
-        )
+    /// Once the file has been read: its receipt, if that names a cut.
+    pub(super) fn last_receipt(&self) -> Option<Option<Arc<Receipt>>> {
+        Some(self.label()?.receipt.clone().filter(|it| it.claim.cut.is_some()))
     }
 
     /// What the file says, or is about to.

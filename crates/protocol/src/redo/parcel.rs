@@ -105,8 +105,8 @@ pub struct Report {
     pub damage: Option<String>,
     /// What its label says, once this process has synced that.
     pub label: Option<Labelled>,
-    /// Once its label has been read: the cluster of its receipt, if that names a cut.
-    pub(super) last_cluster: Option<Option<u64>>,
+    /// Once its label has been read: its receipt, if that names a cut.
+    pub(super) last_receipt: Option<Option<Arc<Receipt>>>,
     /// What has come of its last errand for a recovery.
     pub(super) errand: Option<Arc<Outcome>>,
     /// How many instructions it has taken.

@@ -146,7 +146,7 @@ impl Writer {
                 .or_else(|| self.files.iter().find_map(flaw))
                 .or_else(|| self.obstacle.clone()),
             label: self.labeller.labelled(),
-            last_cluster: self.labeller.last_cluster(),
+            last_receipt: self.labeller.last_receipt(),
             errand: self.errands.outcome.clone(),
             instructions: self.instructions,
             parcels: self.parcels,

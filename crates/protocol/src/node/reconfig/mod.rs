@@ -153,7 +153,7 @@ impl Reconfiguration {
     }
 
     pub fn store_trouble(&self, now: Time) -> Option<String> {
-        self.custody.reason(now)
+        self.custody.reason(now).or_else(|| self.why_kept_out())
     }
 
     /// Whether the cluster, or this node's own work, waits for something that no map has cured.

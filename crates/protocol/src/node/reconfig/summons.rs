@@ -2,6 +2,7 @@
 
 use super::Reconfiguration;
 use crate::model::ids::Epoch;
+use crate::model::receipt::Receipt;
 use crate::node::context::Shared;
 use crate::node::replica::Replica;
 use crate::redo::{Catalog, Errand};
@@ -11,23 +12,45 @@ use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
 use std::io;
 
+const KEPT_OUT: &str = "this node does not join, since its redo log has the records of another cluster than the one \
+                            that the configuration store names: empty the log's folder, or end that cluster";
+
 impl Reconfiguration {
     /// P10: whether this node may help to found a cluster with no tables. It cannot tell before it has read its label.
     pub(super) fn may_found(&self, shared: &Shared) -> bool {
-        let is_free = |cluster: Option<u64>| cluster.is_none_or(|it| self.store.known.begins_without(it));
-        shared.feed.as_ref().is_none_or(|feed| feed.last_cluster().is_some_and(is_free)) || !Rule::P10.holds()
+        let is_free = |last: Option<&Receipt>| {
+            last.is_none_or(|it| self.store.known.begins_without(it.made_in().cluster))
+        };
+        shared.feed.as_ref().is_none_or(|feed| feed.last_receipt().is_some_and(is_free)) || !Rule::P10.holds()
+    }
+
+    /// P10: whether this node must stay out of the stored map's cluster, for the sake of the log on its disk.
+    pub(super) fn is_stranger(&self, shared: &Shared) -> bool {
+        let last = shared.feed.as_ref().and_then(|feed| feed.last_receipt()?);
+        last.is_some_and(|receipt| self.store.known.is_foreign_to(receipt))
     }
 
     fn may_need_comeback(&self, shared: &Shared, replica: &Replica) -> bool {
         let has_no_way_in = || self.store.known.map().is_some() || !self.may_found(shared);
-        shared.feed.as_ref().is_some_and(|feed| feed.last_cluster().is_some())
+        shared.feed.as_ref().is_some_and(|feed| feed.last_receipt().is_some())
             && self.store.has_answered()
-            && (self.obstacle.is_some() || (replica.map().is_none() && has_no_way_in()))
+            && (self.obstacle.is_some()
+                || (self.is_stranger(shared) && self.store.known.is_unused)
+                || (replica.map().is_none() && has_no_way_in()))
+    }
+
+    /// Why this node stays out of the cluster, if it does.
+    pub(super) fn why_kept_out(&self) -> Option<String> {
+        self.comeback.is_kept_out.then(|| KEPT_OUT.into())
     }
 
     /// Follows each tick.
     pub(super) fn drive_comeback(&mut self, shared: &mut Shared, replica: &Replica, outbox: &mut Outbox) {
         let is_needed = self.may_need_comeback(shared, replica);
+        let is_kept_out = self.is_stranger(shared) && !self.store.known.is_unused && replica.life().is_none();
+        if !std::mem::replace(&mut self.comeback.is_kept_out, is_kept_out) && is_kept_out {
+            tracing::error!("{KEPT_OUT}");
+        }
         self.comeback.drive(shared, is_needed, &mut self.store, outbox);
     }
 
@@ -41,7 +64,8 @@ impl Reconfiguration {
     ) -> io::Result<Response> {
         self.comeback.hear(shared, leader, prospect);
         let is_disk_free = self.comeback.attending.hear_disk(shared);
-        let may_go_on = self.obstacle.is_none();
+        // A cluster that has never served holds nothing.
+        let may_go_on = self.obstacle.is_none() && !self.store.known.is_unused;
         let result = match step {
             Some((node, epoch, _)) if node != shared.me.id || epoch < self.sealed_for(replica) => {
                 return Ok(Response::NotNow(

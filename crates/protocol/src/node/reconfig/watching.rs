@@ -13,6 +13,7 @@ use farline_verbs::Outbox;
 
 impl Reconfiguration {
     pub(super) fn tick(&mut self, shared: &mut Shared, replica: &mut Replica, outbox: &mut Outbox) {
+        let is_stranger = self.is_stranger(shared);
         let (Some(detector), Some(opened)) = (&mut self.detector, replica.opened.clone()) else {
             return self.bootstrap.await_first_map(shared, &mut self.store);
         };
@@ -37,7 +38,7 @@ impl Reconfiguration {
         }
         if has_left(&shared.me, map) {
             self.exit_at.get_or_insert(shared.now + FAREWELL);
-        } else if me.is_none() && !shared.me.draining && shared.now >= self.next_application {
+        } else if me.is_none() && !shared.me.draining && !is_stranger && shared.now >= self.next_application {
             self.next_application = shared.now + POLL_INTERVAL;
             apply_to_join(shared, outbox, map);
         }

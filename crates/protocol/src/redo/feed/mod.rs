@@ -159,9 +159,9 @@ impl Feed {
         (outcome, outcome.map_or(0, |it| it.number) == self.errands)
     }
 
-    /// Once the disk's label has been read: the cluster of its receipt, if that names a cut.
-    pub(crate) fn last_cluster(&self) -> Option<Option<u64>> {
-        self.report.last_cluster
+    /// Once the disk's label has been read: its receipt, if that names a cut.
+    pub(crate) fn last_receipt(&self) -> Option<Option<&Receipt>> {
+        self.report.last_receipt.as_ref().map(Option::as_deref)
     }
 
     /// What the log takes on the disk.

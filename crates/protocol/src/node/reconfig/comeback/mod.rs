@@ -27,6 +27,8 @@ use leader::Leader;
 #[derive(Debug, Default)]
 pub struct Comeback {
     pub attending: Attending,
+    /// Whether its log keeps it out of a cluster that has served.
+    pub is_kept_out: bool,
     leader: Option<Leader>,
     /// When it is to begin leading, unless another calls first.
     leads_at: Option<Time>,

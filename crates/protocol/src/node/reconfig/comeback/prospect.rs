@@ -44,7 +44,7 @@ impl Findings<'_> {
     }
 
     fn salvage_loses(&self) -> Option<String> {
-        let (map, _) = self.stored.map().zip(self.living().next())?;
+        let (map, _) = self.map.zip(self.living().next())?;
         let lives = |it: MemberIndex| self.living().any(|node| node.member.id == map.members[it.index()].id);
         let stranded = map.shard_ids().filter(|&shard| !map.complete_replicas(shard).any(lives)).count();
         Some(format!("the records of up to {stranded} of the {} shards", map.shards.len()))

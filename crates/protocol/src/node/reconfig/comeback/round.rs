@@ -54,8 +54,8 @@ pub struct Round {
     /// The new cluster's members, and what each has said once it was sealed.
     members: Vec<Member>,
     sealed: Vec<Attendance>,
-    /// The cluster that the newest receipt was made in.
-    last_cluster: u64,
+    /// The newest receipt when it began.
+    last: Arc<Receipt>,
     shard_count_min: u16,
     is_overruled: bool,
     /// What it loses, once R is known.
@@ -96,7 +96,7 @@ impl Round {
             order,
             members: findings.present.iter().map(|it| it.member.clone()).collect(),
             sealed: Vec::new(),
-            last_cluster: verdict.receipt.made_in().cluster,
+            last: Arc::clone(&verdict.receipt),
             shard_count_min,
             is_overruled: false,
             loses: None,
@@ -206,7 +206,7 @@ impl Round {
             }
             Stage::Store(map) => {
                 if store.can_swap(shared.now) {
-                    let mut value = stored.come_back(map, self.last_cluster);
+                    let mut value = stored.come_back(map, &self.last);
                     value.stopped.take_if(|_| self.order.as_ref().is_some_and(|order| order.is_empty));
                     store.swap(shared, value);
                 }

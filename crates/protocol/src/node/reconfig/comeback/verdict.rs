@@ -29,6 +29,8 @@ pub struct Verdict {
 #[derive(Debug)]
 pub struct Findings<'a> {
     pub stored: &'a Configuration,
+    /// Its map, unless that is of a cluster which has never served, and knows nothing of these disks.
+    pub map: Option<&'a Arc<Map>>,
     pub present: Vec<&'a Attendance>,
     /// The disks that have been read to the end, and have done what was asked.
     pub stocks: Vec<&'a Stock>,
@@ -60,7 +62,9 @@ impl<'a> Findings<'a> {
             holders.filter(move |&&holder| holder != own).chain(&it.ended).copied()
         };
         let ended = present.iter().flat_map(proved_by).collect();
-        Findings { stored, present, stocks, owners, ended, shard_count_min }
+        let mut receipts = present.iter().filter_map(|it| it.stock.as_ref()?.receipt.as_ref());
+        let map = stored.map().filter(|_| !(stored.is_unused && receipts.any(|it| stored.is_foreign_to(it))));
+        Findings { stored, map, present, stocks, owners, ended, shard_count_min }
     }
 
     /// The nodes that have yet to say what their disks have.
@@ -74,7 +78,8 @@ impl<'a> Findings<'a> {
 
     /// The members that still have their memory.
     pub fn living(&self) -> impl Iterator<Item = &'a Attendance> {
-        self.present.iter().copied().filter(|it| it.life.is_some())
+        let unused = self.stored.map().filter(|_| self.map.is_none()).map(|map| map.cluster);
+        self.present.iter().copied().filter(move |it| it.life.is_some_and(|life| Some(life.map.0) != unused))
     }
 
     /// Whether a member of the stored map neither answers nor is known to have ended.
@@ -90,20 +95,19 @@ impl<'a> Findings<'a> {
     fn is_map_current(&self, receipt: &Receipt) -> bool {
         let is_current =
             |map: &Arc<Map>| map.cluster == receipt.made_in().cluster && map.epoch >= receipt.number.epoch;
-        self.stored.map().is_some_and(is_current) && !self.stored.is_in_doubt
+        self.map.is_some_and(is_current) && !self.stored.is_in_doubt
     }
 
     /// Where the absent members were, and the disks of these rolls that have not been found.
     pub fn missing(&self, rolls: &[&Roll]) -> Vec<SocketAddr> {
-        let members =
-            self.stored.map().into_iter().flat_map(|map| &map.members).filter(|it| self.is_absent(it));
+        let members = self.map.into_iter().flat_map(|map| &map.members).filter(|it| self.is_absent(it));
         let disks = rolls.iter().flat_map(|roll| roll.disks()).filter(|it| !self.is_found(it));
         Vec::from_iter(BTreeSet::from_iter(members.map(|it| it.address).chain(disks.map(|it| it.address))))
     }
 
     /// The newest receipt of the stored map's cluster. Without a map, the disks must agree on whose they are.
     pub fn receipt(&self) -> Result<&Arc<Receipt>, String> {
-        let is_ours = |receipt: &&Arc<Receipt>| match self.stored.map() {
+        let is_ours = |receipt: &&Arc<Receipt>| match self.map {
             Some(map) => receipt.line().any(|(origin, _)| origin.cluster == map.cluster),
             None => !self.stored.begins_without(receipt.made_in().cluster),
         };
@@ -128,7 +132,7 @@ impl<'a> Findings<'a> {
 
     /// For an operator who keeps nothing of a cluster that has no receipt.
     fn blank_receipt(&self) -> Option<Arc<Receipt>> {
-        let (map, roll) = (self.stored.map()?, Roll::default());
+        let (map, roll) = (self.map?, Roll::default());
         let number = ReceiptNumber { history: map.history, epoch: map.epoch, carrier: map.began };
         let (claim, earlier, foundings, former) = (Claim::default(), Vec::new(), Vec::new(), roll.clone());
         Some(Receipt { origin: map.cluster, number, claim, earlier, foundings, roll, former }.into())
@@ -204,7 +208,7 @@ impl<'a> Findings<'a> {
         let is_unaccounted = |it: &&Enrolled| !self.is_found(it) && !without.contains(&it.address);
         let may_have_gone_on = !self.is_map_current(receipt)
             && receipt.roll.disks().iter().filter(is_unaccounted).count() >= COPIES;
-        if (self.stored.map().is_some_and(has_readers) || may_have_gone_on) && Rule::P10.holds() {
+        if (self.map.is_some_and(has_readers) || may_have_gone_on) && Rule::P10.holds() {
             return Err(format!(
                 "the nodes at {} may still be serving",
                 list(&self.missing(&[&receipt.roll]))
@@ -213,7 +217,7 @@ impl<'a> Findings<'a> {
         let is_ahead = |it: &&Attendance| {
             let is_known =
                 |map: &Arc<Map>| it.life.is_some_and(|it| it.map.0 == map.cluster && it.map.1 <= map.epoch);
-            !self.stored.map().is_some_and(is_known)
+            !self.map.is_some_and(is_known)
         };
         let ahead = self.living().find(is_ahead).map(|it| it.member.address);
         ahead.map_or(Ok(()), |it| {

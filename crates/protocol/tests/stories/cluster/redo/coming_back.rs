@@ -1,5 +1,6 @@
 //! The cluster comes back from its disks (P10 to P14).
 
+use super::super::whole_records::crash_and_salvage;
 use super::*;
 use farline_protocol::client::ClientEngine;
 use farline_protocol::map::{Configuration, Map};
@@ -129,11 +130,13 @@ fn roomy() -> Sizes {
 stories! {
     P10: the_roll_stands_for_a_map_that_the_store_has_lost,
     P10: it_never_goes_back_by_itself_while_a_member_lives,
+    P10: a_node_keeps_its_log_out_of_a_cluster_that_knows_nothing_of_it,
     P11: the_disks_and_the_living_members_are_sealed_before_a_cut_is_chosen,
     P12: a_minority_of_the_disks_proves_nothing,
     P12: three_old_disks_take_it_behind_its_receipt_only_by_force,
     P12: a_cut_that_one_recovery_has_left_out_never_comes_back,
     P13: every_recovery_leaves_a_receipt_before_it_serves,
+    P14: a_salvage_begins_a_history_whose_receipts_do_without_the_disks_that_are_gone,
 }
 
 #[test]
@@ -320,4 +323,62 @@ fn damage_that_shows_only_in_the_load_starts_the_recovery_again() {
     story.disk(2).file(&name).unwrap()[200] ^= 1;
     story.rig.release();
     assert!(story.await_comeback() >= durable);
+}
+
+/// Three of the five disks are gone for good, so the last roll has no majority left.
+fn a_salvage_begins_a_history_whose_receipts_do_without_the_disks_that_are_gone() {
+    let mut story = Story::with_five();
+    let (before, last_change) = (story.rig.map().history, story.update(1));
+    let (survivor, gone) = (
+        story.rig.witnesses()[0],
+        Vec::from_iter(ALL.into_iter().filter(|it| *it != story.rig.witnesses()[0]).take(3)),
+    );
+    crash_and_salvage(&mut story.rig, &gone, survivor);
+    story.disks.retain(|node, _| !gone.contains(node));
+    story.rig.start(6);
+    story.await_that(5000, |story| story.rig.map().takes_updates() && story.rig.map().short_shards() == 0);
+    story.await_all_durable();
+    let receipt = story.label(survivor).receipt.expect("it has one");
+    assert!(matches!(receipt.earlier[..], [(history, kept)] if history == before && kept >= last_change));
+
+    let (left, losses) = (Vec::from_iter(story.rig.hosts.keys().copied()), story.rig.map().losses.clone());
+    story.cut_power_of(&left);
+    story.reboot(&left);
+    let old = story.rig.map().cluster;
+    story.await_that(15_000, |story| story.rig.map().cluster != old);
+    assert!(!losses.is_empty() && story.rig.map().losses == losses);
+}
+
+/// The store has been emptied, and nodes with empty disks have founded a cluster before the others are back.
+fn a_node_keeps_its_log_out_of_a_cluster_that_knows_nothing_of_it() {
+    let mut story = Story::with_five();
+    story.cut_power_of(&ALL);
+    story.rig.configuration = Configuration::default();
+    let (strangers, label) = ([11, 12, 13, 14, 15], story.label(1));
+    story.reboot(&strangers);
+    story.await_that(5000, |story| {
+        story.rig.configuration.map().is_some() && !story.rig.configuration.is_unused
+    });
+    story.reboot(&ALL);
+    story.run(3000);
+    assert_eq!((story.rig.map().members.len(), story.label(1).receipt), (5, label.receipt));
+    assert!(story.rig.activity(1).store_trouble.is_some_and(|it| it.contains("does not join")));
+
+    story.cut_power_of(&[&ALL[..], &strangers].concat());
+    story.rig.configuration = Configuration::default();
+    story.reboot(&ALL);
+    story.await_comeback();
+}
+
+#[test]
+fn a_founder_with_an_empty_disk_does_not_take_the_place_of_the_cluster() {
+    let mut story = Story::with_five();
+    story.cut_power_of(&ALL);
+    let founders = story.rig.map().members[1..].to_vec();
+    story.rig.configuration = Configuration { founders, ..Configuration::default() };
+    story.reboot(&[6]);
+    story.await_that(5000, |story| story.rig.configuration.map().is_some());
+    story.reboot(&ALL);
+    story.await_comeback();
+    assert!(story.rig.describe().tables.len() == 1);
 }
