@@ -334,8 +334,9 @@ fn a_salvage_goes_on_without_three_disks_and_its_losses_outlast_a_power_cut() {
     gone.iter().for_each(|&disk| signal(logged.pids[disk], Signal::KILL));
     let is_gone = |pid| gone.iter().any(|&disk| logged.pids[disk] == pid);
     let addresses = before.members.iter().filter(|it| is_gone(it.pid)).map(|it| it.address.to_string());
-    let salvage = format!("salvage --confirm-ended --give-up {}", Vec::from_iter(addresses).join(","));
-    logged.await_offer();
+    let salvage = format!("salvage --confirm-ended --give-up {}", Vec::from_iter(addresses).join(" "));
+    let status = || String::from_utf8(logged.farline("status").output().unwrap().stdout).unwrap();
+    wait_until("status offers a salvage", || status().contains("farline salvage"));
     succeed(&mut logged.farline(&salvage));
     gone.iter().for_each(|&disk| fs::remove_dir_all(logged.disk(disk)).unwrap());
     gone.iter().for_each(|&disk| logged.start_node(disk));
