@@ -6,6 +6,11 @@
 
 use std::time::{Duration, Instant};
 
+/// A shorter response is never held.
+const HELD_BYTES_MIN: usize = 4 << 10;
+/// Nor is any, unless other requests have come so often in that time. An export makes a few of its own as it begins.
+const COMPANY_MIN: u32 = 8;
+const COUNTING_TIME: Duration = Duration::from_secs(1);
 /// How often an echo leaves.
 pub const ECHO_INTERVAL: Duration = Duration::from_millis(2);
 /// They may lengthen a trip by this, or by one part in so many.
@@ -15,10 +20,12 @@ const ADDED_PARTS: u32 = 4;
 const RATE_MIN: f64 = 8e6;
 const RATE_MAX: f64 = 1e10;
 const FIRST_RATE: f64 = 32e6;
-/// What one echo does to the rate. It rises by more than it falls, so that trips which merely vary do not bring it down.
-const FIRST_RISE: f64 = 1.25;
-const RISE: f64 = 1.04;
-const FALL: f64 = 1.03;
+/// What a prompt echo does to the rate, until it has first fallen and then.
+const FIRST_RISE: f64 = 1.1;
+const RISE: f64 = 1.01;
+/// What so many late ones in a row do. Trips that merely vary seldom make such a row.
+const FALL: f64 = 0.8;
+const LATE_ECHOES: u32 = 4;
 /// A thread that wakes late may make up for so long.
 const SLACK: Duration = Duration::from_micros(300);
 const FIRST_REST_AFTER: Duration = Duration::from_millis(100);
@@ -32,8 +39,13 @@ const IDLE_AFTER: Duration = Duration::from_millis(100);
 /// One agent's, for all its links.
 #[derive(Debug)]
 pub struct Meter {
+    /// How often other requests have come between two of these, since when, and whether that was enough the last time.
+    others_served: u32,
+    counted_from: Instant,
+    had_company: bool,
     rate: f64,
     rise: f64,
+    late_echoes: u32,
     /// When the next request may be served, and whether any has had to wait since the last echo.
     free_at: Option<Instant>,
     has_held: bool,
@@ -49,8 +61,12 @@ pub struct Meter {
 impl Meter {
     pub fn new(now: Instant) -> Meter {
         Meter {
+            others_served: 0,
+            counted_from: now,
+            had_company: false,
             rate: FIRST_RATE,
             rise: FIRST_RISE,
+            late_echoes: 0,
             free_at: None,
             has_held: false,
             lately: Duration::ZERO,
@@ -59,6 +75,19 @@ impl Meter {
             timed: (now, now),
             timed_trips: Vec::new(),
         }
+    }
+
+    /// Whether a response of so many bytes must take a turn, given whether the agent `has_served_others` since the last.
+    pub fn holds(&mut self, bytes: usize, has_served_others: bool, now: Instant) -> bool {
+        if has_served_others {
+            self.others_served += 1;
+        }
+        if now >= self.counted_from + COUNTING_TIME {
+            self.had_company = std::mem::take(&mut self.others_served) >= COMPANY_MIN
+                && now < self.counted_from + 2 * COUNTING_TIME;
+            self.counted_from = now;
+        }
+        bytes >= HELD_BYTES_MIN && (self.had_company || self.others_served >= COMPANY_MIN)
     }
 
     pub fn needs_echoes(&self, now: Instant) -> bool {
@@ -98,9 +127,14 @@ impl Meter {
         }
         let at_rest = *self.at_rest.get_or_insert(trip);
         if trip > at_rest + ADDED_MAX.max(at_rest / ADDED_PARTS) {
-            (self.rate, self.rise) = ((self.rate / FALL).max(RATE_MIN), RISE);
-        } else if std::mem::take(&mut self.has_held) {
-            self.rate = (self.rate * self.rise).min(RATE_MAX);
+            self.late_echoes += 1;
+            if self.late_echoes.is_multiple_of(LATE_ECHOES) {
+                (self.rate, self.rise) = ((self.rate * FALL).max(RATE_MIN), RISE);
+            }
+        } else {
+            self.late_echoes = 0;
+            let rise = if std::mem::take(&mut self.has_held) { self.rise } else { 1.0 };
+            self.rate = (self.rate * rise).min(RATE_MAX);
         }
     }
 }
@@ -133,6 +167,18 @@ mod tests {
         }
         queues.sort_unstable();
         (sent_bytes as f64 / 10.0 / capacity, queues[queues.len() / 2])
+    }
+
+    #[test]
+    fn only_long_responses_are_held_and_only_while_others_keep_coming() {
+        let start = Instant::now();
+        let mut meter = Meter::new(start);
+        let mut holds = |bytes, has_served_others, ms| {
+            meter.holds(bytes, has_served_others, start + Duration::from_millis(ms))
+        };
+        assert!((0..3000).all(|ms| !holds(32 << 10, ms % 500 == 0, ms)));
+        assert_eq!((3000..6000).filter(|&ms| !holds(32 << 10, ms % 10 == 0, ms)).max(), Some(3079));
+        assert!(!holds(100, true, 6000) && holds(32 << 10, false, 6001) && !holds(32 << 10, false, 9000));
     }
 
     #[test]

@@ -24,8 +24,8 @@ pub struct Part {
 /// Its buffers are kept from one use to the next.
 #[derive(Debug, Default)]
 pub struct Fanout {
-    /// Whether its long parts are to be sent as bulk.
-    pub has_bulk: bool,
+    /// Whether its parts are to be sent as bulk.
+    pub is_bulk: bool,
     parts: Vec<Part>,
     used: usize,
     /// For each table seen, and each member, the part that is being filled, or an index that no part has.
@@ -41,10 +41,6 @@ impl Fanout {
     /// Further records go in new parts.
     pub fn close_parts(&mut self) {
         self.filling.clear();
-    }
-
-    pub fn is_bulk(&self, part: &Part) -> bool {
-        self.has_bulk && part.items.len() * part.slot_words >= BULK_WORDS_MAX / 8
     }
 
     pub fn parts(&self) -> &[Part] {
@@ -63,7 +59,7 @@ impl Fanout {
             self.filling.push((place.table, Vec::new()));
             self.filling.len() - 1
         });
-        let words_max = if self.has_bulk { BULK_WORDS_MAX } else { PART_WORDS_MAX };
+        let words_max = if self.is_bulk { BULK_WORDS_MAX } else { PART_WORDS_MAX };
         OfTable {
             words_max,
             parts: &mut self.parts,

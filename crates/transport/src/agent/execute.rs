@@ -71,8 +71,7 @@ impl Executor {
         let served = access.enter().map_err(Stop::Refused).and_then(|pass| {
             let (response_words, stride) =
                 check(body, &pass.registry, &mut self.targets).map_err(Stop::Refused)?;
-            let bulk_turn =
-                outbox::is_bulk(body).then(|| self.shared.take_bulk_turn(response_words)).flatten();
+            let bulk_turn = self.shared.take_turn(body, response_words);
             let progress = Progress { verbs_done: 0, bulk_turn, hold, park };
             let header = Header { key: Stride::key(stride), ..header };
             outbound.push_with(header, response_words, |response| {

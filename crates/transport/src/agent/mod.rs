@@ -30,11 +30,13 @@ use crate::waker::{Mailbox, lock};
 use crate::{Disorder, Secret, Waker};
 use acceptor::Acceptor;
 use farline_verbs::Memory;
+use farline_verbs::outbox::is_bulk;
 use pass::Lineages;
 use rpc::Rpcs;
 use server::{Server, ServerHandle};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -70,6 +72,8 @@ struct Shared {
     rpcs: Mutex<Rpcs>,
     callers: Mutex<Callers>,
     meter: Arc<Mutex<Meter>>,
+    /// Whether a request that is not bulk has come since the last that was.
+    has_served_others: AtomicBool,
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
     /// Those that the relay has yet to take over.
@@ -84,9 +88,19 @@ struct Shared {
 }
 
 impl Shared {
-    /// When a bulk request with a response of so many words may be served.
-    fn take_bulk_turn(&self, words: usize) -> Option<Instant> {
+    /// When the request with this `body`, and a response of so many words, may be served, unless that is at once.
+    fn take_turn(&self, body: &[u64], words: usize) -> Option<Instant> {
+        if !is_bulk(body) {
+            // Nearly always it is set, and all threads can keep its line.
+            if !self.has_served_others.load(Relaxed) {
+                self.has_served_others.store(true, Relaxed);
+            }
+            return None;
+        }
         let (mut meter, now) = (lock(&self.meter), Instant::now());
+        if !meter.holds(8 * words, self.has_served_others.swap(false, Relaxed), now) {
+            return None;
+        }
         if !meter.needs_echoes(now) {
             self.relay_mailbox.waker.wake();
         }
@@ -105,6 +119,7 @@ impl Agent {
     ) -> io::Result<Agent> {
         let servers = (0..options.threads.max(1)).map(|_| ServerHandle::new().map(Arc::new));
         let shared = Arc::new(Shared {
+            has_served_others: AtomicBool::new(false),
             servers: servers.collect::<io::Result<_>>()?,
             options,
             memory,

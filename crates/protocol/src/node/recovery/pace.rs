@@ -13,15 +13,18 @@ use std::time::Duration;
 /// A READ shrinks to this share of its usual size, and grows to so many times that.
 const SHRINKING_MAX: u64 = 8;
 const GROWTH_MAX: u64 = 4;
-/// Beside updates, a transfer may take this long, or half a trip. The next begins so many times its length after it did.
+/// Beside updates, a transfer may take this long. The next begins so many times its length after it did.
 const SHORT_TRANSFER: Duration = Duration::from_millis(2);
 const TRANSFERS_APART: u32 = 4;
+/// But on a long network an update takes many trips anyway, and hardly feels a transfer as long as so many of the quickest.
+const UNFELT_TRIPS: u32 = 4;
 /// What a source is expected to take until it has been tried.
 const UNTRIED: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub struct Pace {
     usual_bytes: u64,
+    quickest_trip: Duration,
     /// The size of the next READ.
     pub bytes: u64,
     /// How long each source has lately taken over one of the usual size.
@@ -30,7 +33,7 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(usual_bytes: u64) -> Pace {
-        Pace { usual_bytes, bytes: usual_bytes, times: BTreeMap::new() }
+        Pace { usual_bytes, quickest_trip: COPY_READ_TIME, bytes: usual_bytes, times: BTreeMap::new() }
     }
 
     /// A new map numbers the members anew.
@@ -49,8 +52,10 @@ impl Pace {
     ) -> Duration {
         let usual = trip + transfer.mul_f64(self.usual_bytes as f64 / self.bytes as f64);
         self.times.insert(source, (3 * self.time_of(source) + usual) / 4);
+        self.quickest_trip = self.quickest_trip.min(trip);
+        let unfelt = UNFELT_TRIPS * self.quickest_trip;
         let allowed = |bytes| match bytes > self.usual_bytes {
-            _ if is_beside_updates => (trip / 2).clamp(SHORT_TRANSFER, COPY_READ_TIME),
+            _ if is_beside_updates => unfelt.clamp(SHORT_TRANSFER, COPY_READ_TIME),
             true => COPY_READ_TIME.min(trip),
             false => COPY_READ_TIME,
         };
@@ -61,7 +66,7 @@ impl Pace {
         }
         // The next READ's trip leaves the link idle too. A very long transfer has met a pause, which says nothing of the link.
         let rest = ((TRANSFERS_APART - 1) * transfer).saturating_sub(trip).min(COPY_READ_TIME);
-        if is_beside_updates { rest } else { Duration::ZERO }
+        if is_beside_updates && transfer > unfelt { rest } else { Duration::ZERO }
     }
 
     /// How many times the usual size a READ has grown to.
@@ -95,11 +100,11 @@ mod tests {
     }
 
     #[test]
-    fn beside_updates_a_copy_takes_a_quarter_of_its_link_in_short_transfers() {
-        for (trip_ms, kib_per_ms, expected_kib, expected_percent) in
-            [(1, 50, 64, 25), (20, 100, 512, 20), (1, 2000, 2048, 25)]
+    fn beside_updates_a_copy_takes_a_quarter_of_its_link_in_short_transfers_unless_trips_are_long() {
+        for (trip_us, kib_per_ms, expected_kib, expected_percent) in
+            [(100, 50, 64, 25), (3000, 100, 1024, 77), (100, 2000, 2048, 25)]
         {
-            let (mut pace, trip, mut percent) = (Pace::new(512 << 10), Duration::from_millis(trip_ms), 0.0);
+            let (mut pace, trip, mut percent) = (Pace::new(512 << 10), Duration::from_micros(trip_us), 0.0);
             for _ in 0..8 {
                 let transfer = Duration::from_millis(pace.bytes >> 10) / kib_per_ms;
                 let rest = pace.note(MemberIndex(0), [trip, transfer], true);

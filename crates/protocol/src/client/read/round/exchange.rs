@@ -71,7 +71,7 @@ impl Round {
         let fetch = self.trip.fetches[index].expect("a request that has been answered is not posted");
         let peer = view.peer(self.trip.member(index));
         let mut request = outbox.request(peer, view.map().reader_key(), self.trip.tag(index));
-        if self.trip.part(index).is_some_and(|part| self.trip.fanout.is_bulk(part)) {
+        if self.trip.fanout.is_bulk {
             request.bulk();
         }
         if self.asks_how_far(fetch) {

@@ -93,7 +93,7 @@ impl Round {
         self.contents.begin(buffer);
         self.state = State::new(shared.now, view, at, known);
         self.trip.begin(shared);
-        self.trip.fanout.has_bulk = self.state.is_pinned();
+        self.trip.fanout.is_bulk = self.state.is_pinned();
         (self.patience, self.laps, self.end) = (Patience::new(shared.now), 0, None);
         (self.delivered_at, self.has_turned_back) = (None, false);
         self.unsettled.clear();
