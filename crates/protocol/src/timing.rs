@@ -125,6 +125,8 @@ pub const SNAPSHOT_WAIT_MAX: Duration = Duration::from_millis(3800);
 
 /// The pause before a node repeats a request that failed, or asks again for a log that had no more.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// How often a spare looks for new batches, and is asked which it has the images for.
+pub const IMAGE_LOOK_INTERVAL: Duration = Duration::from_millis(4);
 /// How often a node judges the others, and thinks about the map.
 pub const TICK: Duration = Duration::from_millis(25);
 /// How often a monitor probes each node.
@@ -155,8 +157,8 @@ pub const SILENCE_LIMIT: Duration = Duration::from_millis(1000);
 /// settling, so a writer's places must last as long. So is one whose every trip has been [`DELAY_LIMIT`] late for this long,
 /// since it would make each of the trips of a failover as long.
 pub const LAG_MAX: Duration = SILENCE_LIMIT;
-/// One that stands still is set aside sooner, when it has owed a probe's response for this long. Its shards' locks wait for it,
-/// and the writers must have joined again well within their 2 s. The limit leaves a pause of 300 ms alone.
+/// One that stands still is set aside sooner if updates wait for it, as they do for a spare, or for two replicas of a shard.
+/// The writers must then have joined again well within their 2 s. The limit leaves a pause of 300 ms alone.
 pub const STALL_MAX: Duration = Duration::from_millis(450);
 /// A monitor of a crowd that hears most members late waits up to this much longer.
 pub const FLOODED_SILENCE_MAX: Duration = Duration::from_secs(2);

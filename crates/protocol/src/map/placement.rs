@@ -31,7 +31,7 @@ pub struct Succession<'a> {
     pub previous_epoch: Epoch,
     /// Its members. Those of the old map that are missing have ended, or have been given up.
     pub members: Vec<(Member, Standing)>,
-    /// Those of them that are late, but are active because there is no doing without them.
+    /// Those of them that are late but stay: there is no doing without them, or they have been replaced and may only have paused.
     pub late: Vec<NodeId>,
     /// The memory that one replica of one shard takes, over all tables.
     pub shard_bytes: u64,
@@ -176,6 +176,7 @@ impl Succession<'_> {
                 None if is_drained && !is_needed() => {
                     map.standings[member.index()].trailing = Some(self.trailing(Cause::Drained));
                 }
+                Some(_) if self.late.contains(&map.members[member.index()].id) => {}
                 Some(_) if map.can_let_go(member, self.floor) => map.remove(member),
                 _ => {}
             }
@@ -612,7 +613,12 @@ impl Loads {
 
     fn even_out(&mut self, map: &mut Map, shard: ShardId, spared: Option<MemberIndex>) {
         let serving = map.placement(shard).serving().iter().copied().filter(|&member| Some(member) != spared);
-        if let Some(from) = serving.max_by_key(|member| self.members[member.index()].replicas) {
+        let held = |member: &MemberIndex| self.members[member.index()].replicas;
+        // To take from a member that has no more than its share, in place of the spared one, would leave a hole for later maps.
+        let leaves_no_hole = |from: &MemberIndex| {
+            held(from) > self.fair_share || spared.is_none_or(|it| held(&it) <= held(from))
+        };
+        if let Some(from) = serving.max_by_key(held).filter(leaves_no_hole) {
             self.plan_successor(map, shard, from);
         }
     }

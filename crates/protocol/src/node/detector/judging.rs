@@ -4,7 +4,7 @@ use super::FailureDetector;
 use super::observed::{Observed, Verdict};
 use super::pace::{Pace, Sighting};
 use crate::Time;
-use crate::map::{Base, COPIES, Cause, Map, Standing, machines};
+use crate::map::{Base, COPIES, Cause, Map, Placement, Standing, machines};
 use crate::model::ids::{CutNumber, MemberIndex};
 use crate::node::context::Shared;
 use crate::node::delays::Gauge;
@@ -54,7 +54,10 @@ impl FailureDetector {
             }
             late_with_cuts.extend(shared.cut_delays.overdue_by(LAG_MAX, now));
             late_with_probes.extend(self.probes.slow_for(LAG_MAX, now));
-            late_with_probes.extend(self.probes.overdue_by(STALL_MAX, now));
+            let stalled = self.probes.overdue_by(STALL_MAX, now);
+            late_with_probes.extend(
+                stalled.iter().filter(|&&index| !is_active(index) || self.is_awaited(index, &stalled)),
+            );
         }
         // Touching a new table's memory slows a node's work, and is no fault.
         late_with_cuts.retain(|&index| {
@@ -115,6 +118,25 @@ impl FailureDetector {
             nodes.extract_if(members.., |(observed, _)| is_gone(observed)).for_each(drop);
             self.observe(now, nodes);
         }
+    }
+
+    /// Whether updates wait for one of the `stalled` nodes, in a cluster that goes round.
+    fn is_awaited(&self, index: usize, stalled: &[usize]) -> bool {
+        let (map, member) = (&self.map, MemberIndex(index as u16));
+        let stalled = Vec::from_iter(map.active().filter(|it| stalled.contains(&it.index())));
+        let is_changing = self.nodes.iter().flat_map(|it| &it.status).any(|it| it.sealed > map.epoch);
+        let needs_it = |placement: &Placement| match placement.serving() {
+            // E10: a lock is any two of three words, or else the primary's.
+            serving @ [_, _, _] => {
+                serving.contains(&member) && serving.iter().filter(|it| stalled.contains(it)).count() > 1
+            }
+            serving => serving.first() == Some(&member) || placement.spares().contains(&member),
+        };
+        // Three may be a majority of the witnesses, or of some writer's partners.
+        is_changing
+            || stalled.contains(&map.sequencer())
+            || stalled.len() >= COPIES
+            || map.shards.iter().any(needs_it)
     }
 
     /// Where a member's roles can go to others, reads and locks do not wait for it. Probes show by how much it holds up the

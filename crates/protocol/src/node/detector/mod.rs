@@ -93,6 +93,11 @@ impl FailureDetector {
                 (Some(None) | None, false) => {
                     observed.begin_probation(now, &map, map.standings[index.index()].has_relapsed)
                 }
+                (Some(Some(Cause::Late)), false) => {
+                    let heard_under = observed.status.as_ref().and_then(|it| it.map);
+                    observed.was_replaced_unheard =
+                        heard_under != old_map.as_ref().map(|it| (it.cluster, it.epoch));
+                }
                 _ => {}
             }
             observed.member.draining = member.draining;

@@ -74,6 +74,8 @@ pub struct Observed {
     pub(super) late_at: Option<Time>,
     /// When it may be active again, while it is not.
     pub(super) probation_ends: Time,
+    /// Whether it had said nothing under the last map in which it trailed and kept its shards.
+    pub was_replaced_unheard: bool,
     /// When it last stopped trailing.
     pub(super) returned_at: Option<Time>,
     /// When a client on this node's machine last said that it cannot reach it.
@@ -106,6 +108,7 @@ impl Observed {
             needs_news: false,
             late_at: None,
             probation_ends: Time::ZERO,
+            was_replaced_unheard: false,
             returned_at: None,
             complained_of_at: None,
             stalled_at: None,

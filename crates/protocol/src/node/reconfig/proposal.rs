@@ -399,6 +399,9 @@ impl Pass<'_> {
         // The rest are newcomers that stand in.
         inventories.resize(salvaged.members.len(), Some(Inventory::default()));
         let cast = self.casting.better(view, chosen).filter(|_| view.given_up.is_empty());
+        let paused =
+            survey.map.indexes().filter(|&it| view.may_wake(it)).map(|it| survey.map.members[it.index()].id);
+        let late = view.late(chosen).into_iter().chain(paused).collect();
         let mut succession = Succession {
             epoch: self.epoch,
             survey: Survey {
@@ -408,7 +411,7 @@ impl Pass<'_> {
             },
             previous_epoch: self.base.previous_epoch(),
             members: Vec::new(),
-            late: view.late(chosen),
+            late,
             shard_bytes: metadata.shard_bytes(),
             saved_shard_bytes: metadata.saved_shard_bytes,
             floor: view.floor,

@@ -120,9 +120,9 @@ impl View<'_> {
                 self.can_spare_take_the_cuts() || self.can_near_witness_take_the_cuts()
             }
             Reason::ReplicasHaveCaughtUp => self.have_replicas_caught_up(),
-            Reason::MemberIsUnneeded => {
-                members.any(|it| self.has_ended(it.index()) || map.can_let_go(it, self.floor))
-            }
+            Reason::MemberIsUnneeded => members.any(|it| {
+                self.has_ended(it.index()) || (map.can_let_go(it, self.floor) && !self.may_wake(it))
+            }),
             Reason::DrainBegins => map
                 .members
                 .iter()

@@ -437,6 +437,12 @@ impl<'a> View<'a> {
         late.map(|node| self.detector.nodes[node].member.id).collect()
     }
 
+    /// Whether a member that is replaced for the sake of the log may only have paused. If it left, it would have to join again.
+    pub fn may_wake(&self, member: MemberIndex) -> bool {
+        self.map().cause(member) == Some(Cause::Behind)
+            && self.detector.nodes[member.index()].was_replaced_unheard
+    }
+
     /// Whether the cuts have stopped for a member that is gone, and the `outsiders` that are to become active are all late.
     pub fn waits_for_late(&self, outsiders: &[usize]) -> bool {
         let is_gone = |it: &Observed| it.is_missing() || it.seems_to_have_ended();

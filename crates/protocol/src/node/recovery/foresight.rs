@@ -11,6 +11,7 @@ use crate::map::Position;
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, WriterId};
 use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Shared};
+use crate::timing::IMAGE_LOOK_INTERVAL;
 use crate::wire::imaging::{Batches, ImageQuestion};
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::{PLACES, Row};
@@ -19,8 +20,7 @@ use farline_verbs::Outbox;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// How often it looks for new batches, and for how long after the sequencer's last question.
-const LOOK_INTERVAL: Duration = Duration::from_millis(4);
+/// For how long after the sequencer's last question it looks for new batches.
 const LOOKING: Duration = Duration::from_secs(2);
 
 /// A batch that has been looked at.
@@ -40,6 +40,8 @@ struct Writer {
     /// Its last batch that this node has applied, and those that follow.
     applied: BatchNumber,
     seen: VecDeque<Seen>,
+    /// The last that an answer has named. It is named again if the sequencer asks, since that answer may have been lost.
+    told: BatchNumber,
     /// Whether the next has been left until the sequencer asks for it.
     is_left: bool,
 }
@@ -106,7 +108,7 @@ impl Foresight {
             }
             if is_due {
                 self.look_ahead(shared.now, role, applier, images, room_bytes);
-                self.next_look = shared.now + LOOK_INTERVAL;
+                self.next_look = shared.now + IMAGE_LOOK_INTERVAL;
                 shared.is_due(self.next_look);
             }
             if is_due || has_applied || has_fetched {
@@ -133,8 +135,8 @@ impl Foresight {
             session.is_some()
         });
         for (&writer_id, &(incarnation, ref outcome)) in &metadata.sessions {
-            let new =
-                Writer { incarnation, applied: outcome.last_batch, seen: VecDeque::new(), is_left: false };
+            let (applied, seen) = (outcome.last_batch, VecDeque::new());
+            let new = Writer { incarnation, applied, seen, told: applied, is_left: false };
             self.writers.entry(writer_id).or_insert(new);
         }
         true
@@ -200,12 +202,15 @@ impl Foresight {
             ready.retain(|batches| {
                 let writer =
                     writers.get_mut(&batches.writer_id).filter(|it| it.incarnation == batches.incarnation);
-                writer.is_some_and(|writer| writer.last_imaged(fetcher) < batches.last)
+                writer.is_some_and(|writer| {
+                    writer.told = writer.applied;
+                    writer.last_imaged(fetcher) < batches.last
+                })
             });
             if ready.is_empty() {
                 let imaged = writers.iter_mut().filter_map(|(&writer_id, writer)| {
                     let last = writer.last_imaged(fetcher);
-                    (last > writer.applied).then_some(Batches {
+                    (last > std::mem::replace(&mut writer.told, last)).then_some(Batches {
                         writer_id,
                         incarnation: writer.incarnation,
                         last,
@@ -243,10 +248,7 @@ fn take_on(
     images: &mut Images,
     fetcher: &mut Fetcher,
 ) -> u64 {
-    seen.records
-        .iter()
-        .filter(|&&at| images.reserve(role.map.began, at))
-        .for_each(|&at| fetcher.want(now, at));
+    images.reserve(role.map.began, &seen.records).into_iter().for_each(|at| fetcher.want(now, at));
     let bytes = seen.bytes;
     writer.seen.push_back(seen);
     writer.is_left = false;

@@ -19,13 +19,17 @@ use crate::node::context::{Role, Shared};
 use crate::node::store::{Store, Tables};
 use crate::wire::edits::apply_runs;
 use crate::wire::log::{Chunk, Entry, Image};
+use farline_verbs::prefetch_all;
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 
-/// What an image on the heap costs besides its slot: 48 bytes in a tree that may be only half full, 24 in a queue that
+/// What an image on the heap costs besides its slot: 48 bytes in a hash table that may be only half full, 24 in a queue that
 /// grows by doubling, and the allocator's 16.
 const OVERHEAD_BYTES: u64 = 144;
 /// So many are dropped or moved at a time. All at once would hold the cuts up.
 const STEP: usize = 4096;
+/// Each look for an image misses the cache. In a loop that does nothing else, so many of those misses overlap.
+const LOOKED_UP_TOGETHER: usize = 64;
 /// About the most that one response has.
 const RESPONSE_BYTES: u64 = 1 << 20;
 
@@ -45,7 +49,9 @@ pub fn cost_bytes(slot_words: usize) -> u64 {
 
 #[derive(Debug, Default)]
 struct OfShard {
-    held: BTreeMap<SlotId, Held>,
+    held: HashMap<SlotId, Held>,
+    /// Their ids in order, from when they are first listed until one comes or goes.
+    sorted: OnceCell<Vec<SlotId>>,
     /// Each of them once, with a cut before which it cannot go. Those rise, or nearly.
     queue: VecDeque<(CutNumber, SlotId)>,
     floor: CutNumber,
@@ -59,6 +65,24 @@ struct OfShard {
 impl OfShard {
     fn resting_bytes(&self, rests: bool) -> u64 {
         if rests { self.bytes } else { self.bytes.min(self.rested_bytes) }
+    }
+
+    /// The ids from this one on.
+    fn ids_from(&self, first: SlotId) -> &[SlotId] {
+        let sorted = self.sorted.get_or_init(|| {
+            let mut ids = Vec::from_iter(self.held.keys().copied());
+            ids.sort_unstable();
+            ids
+        });
+        &sorted[sorted.partition_point(|&id| id < first)..]
+    }
+
+    fn remove(&mut self, id: SlotId) {
+        self.bytes -= self.held.remove(&id).map_or(0, |held| cost_bytes(held.slot.len()));
+        self.sorted.take();
+        if self.held.capacity() > 8 * self.held.len().max(STEP) {
+            self.held.shrink_to_fit();
+        }
     }
 
     /// Puts those of dropped tables first in the queue, with no cut to wait for.
@@ -101,11 +125,12 @@ impl Images {
         self.shards.iter_mut().for_each(|(&shard, it)| it.rested_bytes = it.resting_bytes(rests(shard)));
     }
 
-    /// Has a record's image kept until it is released. Returns whether one has to be fetched, and did not before.
-    pub fn reserve(&mut self, began: CutNumber, at: Position) -> bool {
-        let count = self.reserved.entry(at).or_default();
-        *count += 1;
-        *count == 1 && !self.is_current(began, at)
+    /// Has the records' images kept until they are released. Returns those that have to be fetched, and did not before.
+    pub fn reserve(&mut self, began: CutNumber, records: &[Position]) -> Vec<Position> {
+        let is_first = |at: &Position| *self.reserved.entry(*at).and_modify(|it| *it += 1).or_insert(1) == 1;
+        let mut lacking = Vec::from_iter(records.iter().copied().filter(is_first));
+        lacking.retain(|&at| !self.is_current(began, at));
+        lacking
     }
 
     /// Returns whether that was the last reservation of it.
@@ -149,6 +174,7 @@ impl Images {
         if shard.held.insert(id, Held { as_of: applied, needed_for, slot: slot.into() }).is_none() {
             shard.bytes += cost_bytes(slot.len());
             shard.queue.push_back((needed_for, id));
+            shard.sorted.take();
         }
     }
 
@@ -162,15 +188,21 @@ impl Images {
             term.apply(applier, chunk);
         }
         let Some(OfShard { held, .. }) = self.shards.get_mut(&shard) else { return };
-        for Entry { table, offset, edits, .. } in chunk.entries() {
-            let held = held
-                .get_mut(&(table, offset))
-                .filter(|held| (role.map.began..chunk.cut).contains(&held.as_of));
-            // The cut may also have dropped the table.
-            if let Some((held, store)) = held.zip(applier.tables.get(table)) {
-                apply_runs(&chunk.bytes, edits, store.shape.record_words(), &mut held.slot);
-                slot::set_stamp(&mut held.slot, chunk.cut.0);
-                (held.as_of, held.needed_for) = (chunk.cut, chunk.cut);
+        for entries in Vec::from_iter(chunk.entries()).chunks(LOOKED_UP_TOGETHER) {
+            entries
+                .iter()
+                .filter_map(|it| held.get(&(it.table, it.offset)))
+                .for_each(|it| prefetch_all(&it.slot));
+            for Entry { table, offset, edits, .. } in entries {
+                let held = held
+                    .get_mut(&(*table, *offset))
+                    .filter(|held| (role.map.began..chunk.cut).contains(&held.as_of));
+                // The cut may also have dropped the table.
+                if let Some((held, store)) = held.zip(applier.tables.get(*table)) {
+                    apply_runs(&chunk.bytes, edits.clone(), store.shape.record_words(), &mut held.slot);
+                    slot::set_stamp(&mut held.slot, chunk.cut.0);
+                    (held.as_of, held.needed_for) = (chunk.cut, chunk.cut);
+                }
             }
         }
     }
@@ -195,18 +227,18 @@ impl Images {
                 steps += shard.queue.len();
                 shard.follow(tables);
             }
-            let OfShard { held, queue, floor, bytes, .. } = shard;
+            let floor = shard.floor;
             while let Some((_, id @ (table, offset))) =
-                queue.pop_front_if(|(cut, _)| cut <= floor && steps < STEP)
+                shard.queue.pop_front_if(|(cut, _)| *cut <= floor && steps < STEP)
             {
                 steps += 1;
                 let is_reserved = self.reserved.contains_key(&Position { shard: shard_id, table, offset });
-                match held[&id].needed_for.max(if is_reserved { floor.next() } else { *floor }) {
-                    cut if cut > *floor && tables.get(table).is_some() => queue.push_back((cut, id)),
-                    _ => *bytes -= held.remove(&id).map_or(0, |held| cost_bytes(held.slot.len())),
+                match shard.held[&id].needed_for.max(if is_reserved { floor.next() } else { floor }) {
+                    cut if cut > floor && tables.get(table).is_some() => shard.queue.push_back((cut, id)),
+                    _ => shard.remove(id),
                 }
             }
-            !held.is_empty()
+            !shard.held.is_empty()
         });
         if steps >= STEP {
             shared.wake = shared.now;
@@ -216,25 +248,22 @@ impl Images {
     /// Moves some of the latest into their tables. That waits until their memory has been touched, or the cuts would.
     pub fn move_some(&mut self, shared: &mut Shared, tables: &Tables, is_room_short: bool) {
         let mut steps = 0;
-        for (&shard, OfShard { held, queue, bytes, .. }) in
-            self.shards.iter_mut().filter(|_| !shared.prefaulting)
-        {
+        for (&shard, of_shard) in self.shards.iter_mut().filter(|_| !shared.prefaulting) {
             let Some(term) = self.in_place.present_mut(shard).filter(|it| is_room_short || !it.is_empty())
             else {
                 continue;
             };
             // One that is no older than the term is up to date, since it would have been fetched again had it changed.
             while steps < STEP
-                && let Some(&(_, id @ (table, offset))) = queue.back()
-                && let Some(image) = held.get_mut(&id).filter(|image| image.as_of >= term.after)
+                && let Some(&(_, id @ (table, offset))) = of_shard.queue.back()
+                && let Some(image) = of_shard.held.get_mut(&id).filter(|image| image.as_of >= term.after)
                 && (term.insert(tables, Position { shard, table, offset }, &mut image.slot)
                     || tables.get(table).is_none())
             {
                 steps += 1;
                 term.keep_for(image.needed_for);
-                *bytes -= cost_bytes(image.slot.len());
-                held.remove(&id);
-                queue.pop_back();
+                of_shard.remove(id);
+                of_shard.queue.pop_back();
             }
         }
         if steps == STEP {
@@ -258,8 +287,9 @@ impl Images {
     /// The first of a shard's images from a position on, leaving out those that are older than the cut `since`.
     pub fn list(&self, tables: &Tables, from: Position, since: CutNumber) -> Vec<Image> {
         let Position { shard, table, offset } = from;
-        let held = self.shards.get(&shard).into_iter().flat_map(|it| it.held.range((table, offset)..));
-        let on_heap = held.filter(|(_, held)| held.as_of >= since).map(|(&id, _)| id);
+        let on_heap = self.shards.get(&shard).into_iter().flat_map(|it| {
+            it.ids_from((table, offset)).iter().copied().filter(move |id| it.held[id].as_of >= since)
+        });
         let mut sources = vec![(Box::new(on_heap) as Box<dyn Iterator<Item = SlotId>>).peekable()];
         for term in self.in_place.terms(shard).iter().filter(|term| term.through >= since) {
             sources.push((Box::new(term.from((table, offset))) as Box<dyn Iterator<Item = _>>).peekable());

@@ -1,19 +1,21 @@
 //! C8: a batch goes in a cut only once every spare has said that it has an image of each record which that changes there.
 //!
 //! The sequencer keeps asking the spares beside the loop of cuts, so a batch that they have yet to answer for holds up no
-//! other. A spare answers for all that lies whole in its inboxes, which under load is often before that is ready.
+//! other. A spare answers for all that lies whole in its inboxes, which under load is usually before that is ready. So
+//! while batches keep coming, it is asked *ahead* too. If it were asked only for those that are ready, each would miss a cut.
 
 use super::policy::least_question_interval;
 use crate::Time;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, WriterId};
 use crate::node::context::{Role, Shared, purpose};
-use crate::timing::RETRY_INTERVAL;
+use crate::timing::{IMAGE_LOOK_INTERVAL, RETRY_INTERVAL, RETRY_INTERVAL_MAX};
 use crate::wire::imaging::{Batches, ImageQuestion};
-use crate::wire::inbox::Session;
+use crate::wire::inbox::{Recipients, Session};
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
-use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
+use farline_verbs::{Outbox, Region};
+use std::sync::Arc;
 
 #[derive(Debug)]
 struct Spare {
@@ -24,6 +26,7 @@ struct Spare {
     asked_at: Option<Time>,
     has_news: bool,
     next_question: Time,
+    next_question_ahead: Time,
 }
 
 #[derive(Debug)]
@@ -33,35 +36,53 @@ struct Progress {
     wanted: BatchNumber,
     /// The last that each has answered for.
     imaged: Vec<BatchNumber>,
+    /// The last that may go in a cut.
+    cleared: BatchNumber,
 }
 
 #[derive(Debug)]
 pub struct Imaging {
     spares: Vec<Spare>,
+    /// Where the writers say to which of so many members each batch has been posted.
+    control: (Arc<Region>, usize),
     /// By writer id.
     writers: Vec<Option<Progress>>,
     /// Whether a further batch is wanted since the last turn.
     has_news: bool,
+    /// Until when the spares are asked ahead.
+    asks_ahead_until: Time,
     /// The longest that an answer has taken since the last cut was made.
     longest_wait: Time,
 }
 
 impl Imaging {
-    pub fn new(role: &Role) -> Imaging {
+    pub fn new(role: &Role, control: &Arc<Region>) -> Imaging {
         let spare = |&member| Spare {
             member,
             serial: None,
             asked_at: None,
             has_news: false,
             next_question: Time::ZERO,
+            next_question_ahead: Time::ZERO,
         };
         let spares = role.spares.iter().filter(|_| Rule::C8.holds()).map(spare).collect();
-        Imaging { spares, writers: Vec::new(), has_news: false, longest_wait: Time::ZERO }
+        Imaging {
+            spares,
+            control: (Arc::clone(control), role.map.members.len()),
+            writers: Vec::new(),
+            has_news: false,
+            asks_ahead_until: Time::ZERO,
+            longest_wait: Time::ZERO,
+        }
     }
 
     /// Has the spares asked for a writer's batches up to one that is `ready`. Returns the last that may go in a cut, of
-    /// all that they have been asked for.
-    pub fn pursue(&mut self, Session { writer_id, incarnation }: Session, ready: BatchNumber) -> BatchNumber {
+    /// all that they have been asked for. A batch need not wait for a spare that it does not concern, though that is told of it.
+    pub fn pursue(
+        &mut self,
+        writer @ Session { writer_id, incarnation }: Session,
+        ready: BatchNumber,
+    ) -> BatchNumber {
         if self.spares.is_empty() {
             return ready;
         }
@@ -70,11 +91,21 @@ impl Imaging {
             incarnation,
             wanted: BatchNumber(0),
             imaged: vec![BatchNumber(0); self.spares.len()],
+            cleared: BatchNumber(0),
         };
-        let Progress { wanted, imaged, .. } = self.writers[writer_id.index()].get_or_insert_with(new);
+        let Progress { wanted, imaged, cleared, .. } =
+            self.writers[writer_id.index()].get_or_insert_with(new);
         self.has_news |= ready > *wanted;
         *wanted = ready.max(*wanted);
-        imaged.iter().copied().fold(*wanted, BatchNumber::min)
+        *cleared = imaged.iter().copied().fold(*wanted, BatchNumber::min).max(*cleared);
+        while *cleared < *wanted
+            && let Some(recipients) =
+                Recipients::find(&self.control.0, self.control.1, writer, cleared.next())
+            && self.spares.iter().zip(&*imaged).all(|(it, last)| last > cleared || !recipients.has(it.member))
+        {
+            *cleared = cleared.next();
+        }
+        *cleared
     }
 
     /// The writer has been evicted.
@@ -111,17 +142,21 @@ impl Imaging {
         }
     }
 
-    /// A spare that has answered for all that is wanted is asked too, since its answer is for the next batches.
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
         let has_news = std::mem::take(&mut self.has_news);
         let interval = least_question_interval(self.spares.len());
+        if has_news {
+            self.asks_ahead_until = shared.now + RETRY_INTERVAL_MAX;
+        }
         for (index, spare) in self.spares.iter_mut().enumerate() {
             spare.has_news |= has_news;
-            if !spare.has_news || spare.serial.is_some() || !shared.is_due(spare.next_question) {
+            let is_wanted = spare.has_news
+                || (shared.now < self.asks_ahead_until && shared.is_due(spare.next_question_ahead));
+            if !is_wanted || spare.serial.is_some() || !shared.is_due(spare.next_question) {
                 continue;
             }
             let unanswered = |(writer_id, progress): (u16, &Option<Progress>)| {
-                let &Progress { incarnation, wanted, ref imaged } = progress.as_ref()?;
+                let &Progress { incarnation, wanted, ref imaged, .. } = progress.as_ref()?;
                 (wanted > imaged[index]).then_some(Batches {
                     writer_id: WriterId(writer_id),
                     incarnation,
@@ -142,6 +177,7 @@ impl Imaging {
             );
             spare.asked_at.get_or_insert(shared.now);
             (spare.has_news, spare.next_question) = (false, shared.now + interval);
+            spare.next_question_ahead = shared.now + IMAGE_LOOK_INTERVAL;
         }
     }
 }

@@ -180,6 +180,21 @@ fn a_writers_places_last_until_a_member_that_lags_is_set_aside_after_a_second() 
     assert_eq!(story.word_on_primary(0), 1 + count);
 }
 
+#[test]
+fn a_member_may_stand_still_for_most_of_a_second_unless_updates_wait_for_it() {
+    for (stopped, stays) in [(1, true), (2, false)] {
+        let mut story = Story::new();
+        let not_the_sequencers = |it: &Vec<u16>| !it.contains(&story.rig.witnesses()[0]);
+        let replicas = (0..RECORDS).map(|id| holders(&story.rig, story.table, id)).find(not_the_sequencers);
+        let stopped = &replicas.unwrap()[..stopped];
+        stopped.iter().for_each(|&node| story.rig.freeze(node));
+        story.rig.run(800);
+        stopped.iter().for_each(|&node| story.rig.thaw(node));
+        story.rig.run(500);
+        assert_eq!(story.rig.ever_trailed().is_empty(), stays);
+    }
+}
+
 /// To set it aside would cost two changes of map, and gain nothing.
 #[test]
 fn a_member_that_answers_its_probes_may_stay_most_of_a_second_behind_the_cuts() {

@@ -170,3 +170,41 @@ fn a_batch_whose_images_fill_the_log_is_taken_all_the_same() {
     rig.run_until(200, |rig| rig.client.has_done());
     rig.await_commit();
 }
+
+fn is_question_to(spare: u16, message: &Message) -> bool {
+    message.to == spare && matches!(message.request(), Some(Request::FetchImages(_)))
+}
+
+#[test]
+fn a_batch_whose_images_have_come_before_it_is_ready_needs_no_further_question() {
+    let (mut rig, table, spare) = one_follows();
+    add_to(&mut rig, table, [0]);
+    rig.hold(|message| is_post_to(2, message));
+    rig.begin_adding(table, [3]);
+    rig.run(30);
+    rig.hold(move |message| is_question_to(spare, message));
+    rig.run_until(20, |rig| rig.client.has_done());
+    rig.await_commit();
+    assert_eq!(count_in_image(&mut rig, spare, table, 3), Some(2));
+}
+
+#[test]
+fn a_batch_does_not_wait_for_a_spare_that_it_does_not_concern() {
+    let mut rig = Rig::with_many_shards(7);
+    let table = rig.create(RECORDS);
+    rig.freeze(7);
+    rig.run_until(1000, |rig| !rig.is_active(7));
+    rig.cut_off_from_store = Vec::from_iter(1..=7);
+    let spare = rig.map().shards.iter().flat_map(|it| it.spares()).map(|it| it.0 + 1).max().unwrap();
+    let concerns_it =
+        |id| rig.map().placement(table.place(id).shard()).holders.iter().any(|it| it.0 + 1 == spare);
+    let [concerned, other] =
+        [true, false].map(|wanted| (0..RECORDS).find(|&id| concerns_it(id) == wanted).unwrap());
+    rig.hold(move |message| is_question_to(spare, message));
+    add_to(&mut rig, table, [other]);
+    rig.begin_adding(table, [concerned]);
+    rig.run(100);
+    assert!(!rig.client.has_done());
+    rig.release();
+    rig.await_commit();
+}

@@ -68,7 +68,7 @@ impl Sessions {
             inboxes: Arc::clone(&applier.inboxes),
             writers: BTreeMap::new(),
             free_ids: BTreeSet::new(),
-            imaging: Imaging::new(role),
+            imaging: Imaging::new(role, &applier.control),
             room: Room::new(role.map.active().count(), opened.room_for_a_cut(), role.lagging_max > 0),
             settling: Settling::default(),
             evictions: Evictions::default(),
