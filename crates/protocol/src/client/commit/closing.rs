@@ -28,7 +28,7 @@ impl Writer {
                 batch.petitioning.ruling.as_ref().map_or(0, Ruling::bytes_max);
             batch.report(shared, &mut self.queues);
             self.repeats.forget(batch.serial);
-            self.unsettled.push_back((batch.number, batch.load_bytes));
+            self.unsettled.push_back((batch.number, batch.delivery.posts.total_bytes()));
             self.spare_batches.push(batch);
         }
         let settled = self.acknowledgements.occupancy.settled();

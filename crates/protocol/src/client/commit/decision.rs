@@ -39,6 +39,17 @@ pub struct Results {
     words: Vec<Words>,
 }
 
+/// What is found out about the column in hand. The buffers are kept from one to the next.
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// The rows that wait on, for an answer or for room, and those that have missed a lock.
+    pub staying: Vec<usize>,
+    pub losers: Vec<usize>,
+    pub results: Results,
+    /// Whether R13 has kept any update of the batch from being refused.
+    pub has_lacked_assurance: bool,
+}
+
 impl Answered<'_> {
     #[inline]
     pub fn decide(self, holds: &Holds, floors: &Floors) -> Verdict {

@@ -26,7 +26,7 @@ impl Writer {
         self.locking.load_bytes + self.batches.iter().map(|batch| batch.load_bytes).sum::<usize>()
     }
 
-    /// D5: a batch that has closed is in no queue any more, but keeps its part of the share until it has settled.
+    /// D5: a batch that has closed is in no queue any more, but its posts count against the share until it has settled.
     fn is_window_open(&self) -> bool {
         let unsettled_bytes: usize = self.unsettled.iter().map(|(_, bytes)| bytes).sum();
         self.under_way_bytes()

@@ -3,7 +3,7 @@
 use super::Writer;
 use super::batch::Batch;
 use super::column::{self, Column, Fate};
-use super::decision::{Answered, Results, Verdict};
+use super::decision::{Answered, Findings, Verdict};
 use super::policy::SMALL_BATCH_MAX;
 use super::request::Sender;
 use super::step::CommitStep;
@@ -13,17 +13,6 @@ use crate::client::lateness::Lateness;
 use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::form::Rows;
 use crate::model::limits::BATCHES_IN_FLIGHT;
-
-/// What is found out about the column in hand. The buffers are kept from one to the next.
-#[derive(Debug, Default)]
-pub struct Findings {
-    /// The rows that wait on, for an answer or for room, and those that have missed a lock.
-    staying: Vec<usize>,
-    losers: Vec<usize>,
-    results: Results,
-    /// Whether R13 has kept any update of the batch from being refused.
-    has_lacked_assurance: bool,
-}
 
 impl Writer {
     /// Posts the next batch, unless all that it would have had must try again.

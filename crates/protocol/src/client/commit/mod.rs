@@ -62,8 +62,8 @@ use crate::wire::tags::Label;
 use acknowledgement::Acknowledgements;
 use batch::Batch;
 use column::Terms;
+use decision::Findings;
 use farline_verbs::{Fault, Outbox};
-use forming::Findings;
 use hidden::HiddenPauses;
 use locking::Locking;
 use queues::Queues;
@@ -110,7 +110,7 @@ pub struct Writer {
     changes: Changes,
     /// Oldest first. With no session, these wait to learn what became of them.
     batches: VecDeque<Batch>,
-    /// The loads of the batches that have closed, and that it does not know to have settled. They still take memory on nodes.
+    /// The batches that have closed, and that it does not know to have settled, with the memory that they still take on nodes.
     unsettled: VecDeque<(BatchNumber, usize)>,
     spare_batches: Vec<Batch>,
     courier: Courier,

@@ -159,6 +159,11 @@ impl Posts {
             .map(|(member, _)| member)
     }
 
+    /// What all the parts take in their inboxes.
+    pub fn total_bytes(&self) -> usize {
+        self.members().map(|member| self.bytes(member).len()).sum()
+    }
+
     /// Whether any member's part goes in a large place.
     pub fn is_large(&self) -> bool {
         self.by_member.iter().any(|bytes| bytes.len() as u64 > PLACE_BYTES)

@@ -3,6 +3,8 @@
 //! Writers keep to their shares, so nearly all that is ready fits. But one update may be far larger than a share,
 //! and a writer may not have heard yet how many others there are. Such large loads take turns.
 //!
+//! The shares go by the writers that have lately been busy, since those that hand their updates to a steward need none.
+//!
 //! Overloaded machines would need most of a second for a full cut, and a commit takes several. So while cuts take
 //! long the shares are made smaller, and the backlog waits in the clients.
 //!
@@ -19,6 +21,10 @@ const LONG_CUT: Duration = Duration::from_millis(200);
 const HALVINGS_MAX: u32 = 4;
 /// A writer is busy if it has over one part in so many of a full share ready. All the others together have next to nothing.
 const BUSY_ONE_IN: usize = 16 << HALVINGS_MAX;
+/// It counts as busy for so many cuts, and up to as many again.
+const BUSY_FOR_CUTS: u32 = 256;
+/// Of all the writers, one in so many always counts. That bounds what they send if all wake at once.
+const COUNTED_ONE_IN: usize = 8;
 
 /// No further petition is heard for a cut once its rulings take this much, since the configuration store may have to keep them.
 const RULINGS_BYTES: usize = 64 << 10;
@@ -69,6 +75,9 @@ pub struct Room {
     halvings: u32,
     /// The writers that have been busy since a cut was last quick with full shares.
     busy: BTreeSet<WriterId>,
+    /// Those that have been in the last so many cuts, and how many had been in the stretch before.
+    lately_busy: (BTreeSet<WriterId>, u32),
+    formerly_busy: usize,
     /// A load is large beyond this.
     small_bytes: usize,
     large_loads: Turns,
@@ -86,6 +95,8 @@ impl Room {
             divisor: 1,
             halvings: 0,
             busy: BTreeSet::new(),
+            lately_busy: Default::default(),
+            formerly_busy: 0,
             small_bytes: 0,
             large_loads: Turns::default(),
             rulings: Turns::default(),
@@ -93,6 +104,10 @@ impl Room {
     }
 
     pub fn note_cut(&mut self, took: Duration) {
+        self.lately_busy.1 += 1;
+        if self.lately_busy.1 == BUSY_FOR_CUTS {
+            self.formerly_busy = std::mem::take(&mut self.lately_busy).0.len();
+        }
         if took > LONG_CUT {
             self.halvings = (self.halvings + 1).min(HALVINGS_MAX);
         } else if took < LONG_CUT / 2 {
@@ -106,7 +121,8 @@ impl Room {
     /// How many writers they are told that there are, so that each takes no more than its share. Only those that are busy
     /// divide what is left of the cluster's load. If idle ones did too, a far member would leave little of even that sixteenth.
     pub fn sharers(&self, writers: usize) -> usize {
-        writers.max(self.busy.len().clamp(1, writers.max(1)) << self.halvings)
+        let counted = self.lately_busy.0.len().max(self.formerly_busy).max(writers.div_ceil(COUNTED_ONE_IN));
+        counted.min(writers).max(self.busy.len().clamp(1, writers.max(1)) << self.halvings)
     }
 
     pub fn begin_cut(&mut self, writers: usize) {
@@ -128,6 +144,7 @@ impl Room {
     pub fn take(&mut self, writer_id: WriterId, bytes: usize) -> bool {
         if bytes > self.small_bytes / BUSY_ONE_IN {
             self.busy.insert(writer_id);
+            self.lately_busy.0.insert(writer_id);
         }
         bytes <= self.small_bytes || self.large_loads.take(writer_id, bytes)
     }
@@ -149,7 +166,7 @@ mod tests {
 
     #[test]
     fn idle_writers_take_nothing_from_shares_that_have_shrunk() {
-        for (busy, sharers) in [(0, 25), (2, 32), (25, 400)] {
+        for (busy, sharers) in [(0, 16), (2, 32), (25, 400)] {
             let mut room = Room::new(3, WRITERS_MAX, false);
             for _ in 0..10 {
                 room.begin_cut(25);
@@ -158,6 +175,23 @@ mod tests {
             }
             assert_eq!(room.sharers(25), sharers);
         }
+    }
+
+    #[test]
+    fn the_shares_go_by_the_writers_that_have_lately_been_busy() {
+        let mut room = Room::new(64, WRITERS_MAX, true);
+        let sharers =
+            [(0, 1), (300, 1), (100, BUSY_FOR_CUTS), (100, BUSY_FOR_CUTS), (576, 1)].map(|(busy, cuts)| {
+                for _ in 0..cuts {
+                    room.begin_cut(576);
+                    assert!(
+                        (1..=576).all(|id| room.take(WriterId(id), if id <= busy { 1 << 20 } else { 500 }))
+                    );
+                    room.note_cut(Duration::from_millis(20));
+                }
+                room.sharers(576)
+            });
+        assert_eq!(sharers, [72, 300, 300, 100, 576]);
     }
 
     #[test]
