@@ -7,10 +7,12 @@ use rayon_core::ThreadPoolBuilder;
 pub struct Threads(rayon_core::ThreadPool);
 
 impl Threads {
-    /// A pool of `lanes`, the caller of [`ThreadPool::run`] included.
+    /// A pool of `lanes`, of which the calling thread is one. So it takes over the task of any other that is slow to wake, as
+    /// threads on a shared machine often are.
     pub fn start(lanes: usize) -> anyhow::Result<Threads> {
         let builder = ThreadPoolBuilder::new()
-            .num_threads(lanes.max(2) - 1)
+            .num_threads(lanes)
+            .use_current_thread()
             .thread_name(|index| format!("applier-{index}"));
         Ok(Threads(builder.build()?))
     }

@@ -6,6 +6,7 @@ use crate::model::ids::{Incarnation, ShardId};
 use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::node::store::Store;
 use crate::wire::log::ChunkMaker;
+use farline_verbs::prefetch_all;
 use std::ops::Range;
 
 /// A shard's part of a large cut is logged in chunks of about this size.
@@ -64,8 +65,15 @@ impl Lane {
             let burst = &plan.records()[first..end.min(first + PREFETCH_BURST)];
             first += burst.len();
             let served = || burst.iter().filter(|record| work.role.duty(record.shard).serves);
-            served()
-                .for_each(|record| work.stores[usize::from(record.store)].prefetch_to_change(record.offset));
+            for record in served() {
+                work.stores[usize::from(record.store)].prefetch_to_change(record.offset);
+                prefetch_all(
+                    work.gathered
+                        .bytes()
+                        .get(record.first_operands()..=record.first_operands())
+                        .unwrap_or_default(),
+                );
+            }
             for record in served() {
                 let words = work.stores[usize::from(record.store)].bounds.slot_words;
                 bytes += 8 * words;
@@ -124,8 +132,9 @@ impl Lane {
 fn apply(work: &CutWork, plan: &Plan, record: &Planned, history: &mut History, slot: &mut [u64]) {
     let (store @ Store { shape, region, pinned, .. }, duty) =
         (&work.stores[usize::from(record.store)], work.role.duty(record.shard));
+    let freer = work.gathered.batches.get(record.freeing_batch as usize);
     let next_lock = |word: u64| match Lock(word) {
-        lock if record.lock_holder != Some(lock.holder()) => lock.0,
+        lock if freer.is_none_or(|batch| batch.writer != lock.holder()) => lock.0,
         lock if lock.is_wanted() => Lock::combiner(Incarnation::combiner(work.role.map.epoch)).0,
         _ => Lock::FREE.0,
     };

@@ -2,7 +2,6 @@
 
 use super::gathered::{Batch, Gathered, KEPT_WORDS};
 use crate::index::Index;
-use crate::model::bounded::Refusals;
 use crate::model::ids::{CutNumber, Incarnation, ShardId, TableId};
 use crate::node::busiest;
 use crate::node::context::Role;
@@ -32,27 +31,32 @@ pub struct CutWork<'a> {
     pub step_records: usize,
 }
 
-/// A record that the cut changes or unlocks.
+/// A record that the cut changes or unlocks. Most have one run, so that lies here.
 #[derive(Debug)]
 pub struct Planned {
     pub offset: u64,
-    /// The writer whose lock is to be freed.
-    pub lock_holder: Option<Incarnation>,
+    /// Which of the gathered batches frees its lock, if any does.
+    pub freeing_batch: u32,
     /// Its table's index among the applier's stores.
     pub store: u16,
     pub shard: ShardId,
-    first_run: u32,
+    first_run: Run,
     last_run: u32,
 }
 
 impl Planned {
     pub fn has_edits(&self) -> bool {
-        self.first_run != END
+        self.first_run.pattern != END
+    }
+
+    /// Where its first operands are among the gathered bytes.
+    pub fn first_operands(&self) -> usize {
+        self.first_run.operands
     }
 }
 
 /// One batch's edits of one record.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 struct Run {
     /// Where its operands begin among the gathered bytes.
     operands: usize,
@@ -80,15 +84,16 @@ pub struct Plan {
     mine: Vec<Entry>,
     index: Index,
     records: Vec<Planned>,
+    /// Those that are not their records' first.
     runs: Vec<Run>,
     pattern_index: Index,
     patterns: Vec<Checked>,
     edits: Vec<Edit>,
     /// The table of each store, as they were before the cut's events.
     tables: Vec<TableId>,
-    /// The records of a sample of the runs, and the runs of earlier cuts.
+    /// The records of a sample of the runs, and how many runs there have ever been.
     sampled: Vec<u32>,
-    earlier_runs: u32,
+    all_runs: u32,
     /// A writer that has posted changes to a place that does not exist.
     stray_writer: Option<Incarnation>,
 }
@@ -97,7 +102,7 @@ impl Plan {
     pub fn new(lane: usize, lanes: usize) -> Plan {
         Plan {
             lane: (lane as u64, lanes as u64),
-            earlier_runs: crate::wire::tags::JUST_BEFORE_WRAP,
+            all_runs: crate::wire::tags::JUST_BEFORE_WRAP,
             ..Plan::default()
         }
     }
@@ -117,11 +122,11 @@ impl Plan {
         led.map(|record| (self.table(record), record.offset))
     }
 
-    /// The pattern of each of the record's runs, in order, and where its operands begin.
+    /// For a record that has edits: the pattern of each of its runs, in order, and where its operands begin.
     #[inline]
     fn runs(&self, record: &Planned) -> impl Iterator<Item = (&Checked, usize)> {
-        let run = |index: u32| self.runs.get(index as usize);
-        let runs = std::iter::successors(run(record.first_run), move |it| run(it.next));
+        let runs =
+            std::iter::successors(Some(record.first_run), move |it| self.runs.get(it.next as usize).copied());
         runs.map(|run| (&self.patterns[run.pattern as usize], run.operands))
     }
 
@@ -146,7 +151,6 @@ impl Plan {
     pub fn clear(&mut self) {
         self.index.reset(self.records.len());
         self.records.clear();
-        self.earlier_runs = self.earlier_runs.wrapping_add(self.runs.len() as u32);
         self.sampled.clear();
         self.runs.clear();
         self.pattern_index.reset(self.patterns.len());
@@ -159,13 +163,13 @@ impl Plan {
         self.clear();
         let bytes = work.gathered.bytes();
         if self.most_bytes > 8 * KEPT_WORDS.max(bytes.len()) {
-            *self = Plan { lane: self.lane, earlier_runs: self.earlier_runs, ..Plan::default() };
+            *self = Plan { lane: self.lane, all_runs: self.all_runs, ..Plan::default() };
         }
         self.tables.extend(work.stores.iter().map(|store| store.shape.table));
         self.most_bytes = self.most_bytes.max(bytes.len());
         let (mut mine, (lane, lanes)) = (std::mem::take(&mut self.mine), self.lane);
-        for &Batch { writer, ref entries, ref refusals, .. } in &work.gathered.batches {
-            for group in inbox::groups(bytes, entries.clone()) {
+        for (number, batch) in (0..).zip(&work.gathered.batches) {
+            for group in inbox::groups(bytes, batch.entries.clone()) {
                 let (entries, mut count) = (group.entries(bytes), 0);
                 mine.resize(mine.len().max(entries.len()), Entry::default());
                 for entry in entries {
@@ -174,7 +178,7 @@ impl Plan {
                     count += usize::from(lane_of(entry.offset, lanes) == lane);
                 }
                 if count > 0 {
-                    self.add_group(bytes, &group, &mine[..count], (writer, refusals), work.stores);
+                    self.add_group(work, &group, &mine[..count], number);
                 }
             }
         }
@@ -186,44 +190,44 @@ impl Plan {
         }
     }
 
-    fn add_group(
-        &mut self,
-        bytes: &[u8],
-        group: &Group,
-        entries: &[Entry],
-        (writer, refusals): (Incarnation, &Refusals),
-        stores: &[Store],
-    ) {
+    fn add_group(&mut self, work: &CutWork, group: &Group, entries: &[Entry], batch: u32) {
+        let (bytes, Batch { writer, refusals, .. }) =
+            (work.gathered.bytes(), &work.gathered.batches[batch as usize]);
         // The combiner may still be freeing the locks of a table that has been dropped.
-        let stray_writer = self.stray_writer.or(group.has_edits().then_some(writer));
-        let Some(store) = find_store(stores, group.table) else { return self.stray_writer = stray_writer };
-        let (Store { shape, bounds, .. }, store) = (&stores[store], store as u16);
-        let pattern = group.has_edits().then(|| self.check(bytes, group, store, shape.record_words()));
+        let stray_writer = self.stray_writer.or(group.has_edits().then_some(*writer));
+        let Some(index) = find_store(work.stores, group.table) else {
+            return self.stray_writer = stray_writer;
+        };
+        let (Store { shape, bounds, .. }, store_index) = (&work.stores[index], index as u16);
+        let pattern = group.has_edits().then(|| self.check(bytes, group, store_index, shape.record_words()));
         for &entry @ Entry { offset, operands } in entries {
             let Some(shard) = bounds.shard_of(offset) else {
                 self.stray_writer = stray_writer;
                 continue;
             };
-            let index = self.record(store, shard, offset);
+            let index = self.record(store_index, shard, offset);
             let record = &mut self.records[index as usize];
             if group.frees_locks {
-                record.lock_holder = Some(writer);
+                record.freeing_batch = batch;
             }
             let Some(pattern) = pattern else { continue };
             // B2: a refused update only frees its locks.
             if group.is_guarded() && refusals.has(group.guard(bytes, entry)) && Rule::B2.holds() {
                 continue;
             }
-            let run = self.runs.len() as u32;
-            match self.runs.get_mut(record.last_run as usize) {
-                Some(last) => last.next = run,
-                None => record.first_run = run,
+            let run = Run { operands, pattern, next: END };
+            if record.has_edits() {
+                let number = self.runs.len() as u32;
+                let last = self.runs.get_mut(record.last_run as usize).unwrap_or(&mut record.first_run);
+                (last.next, record.last_run) = (number, number);
+                self.runs.push(run);
+            } else {
+                record.first_run = run;
             }
-            record.last_run = run;
-            if busiest::is_sampled(self.earlier_runs.wrapping_add(run)) {
+            self.all_runs = self.all_runs.wrapping_add(1);
+            if busiest::is_sampled(self.all_runs) {
                 self.sampled.push(index);
             }
-            self.runs.push(Run { operands, pattern, next: END });
         }
     }
 
@@ -251,10 +255,10 @@ impl Plan {
         known.unwrap_or_else(|| {
             self.records.push(Planned {
                 offset,
-                lock_holder: None,
+                freeing_batch: END,
                 store,
                 shard,
-                first_run: END,
+                first_run: Run { operands: 0, pattern: END, next: END },
                 last_run: END,
             });
             self.records.len() as u32 - 1
