@@ -72,7 +72,10 @@ impl Sender<'_> {
     #[inline]
     pub fn request_to(&mut self, peer: Peer, serial: u32, kind: Kind) -> WorkRequest<'_> {
         let key = self.view.map().writer_key(self.session.incarnation);
-        self.outbox.request(peer, key, tags::tag(purpose::BATCH, serial, kind.part()))
+        let tag = tags::tag(purpose::BATCH, serial, kind.part());
+        // Copies go to few machines, and their batch has waited for one sweep of the relay already.
+        let is_pressing = matches!(kind, Kind::Post(parcel) if parcel.copies > 0);
+        self.outbox.request(peer, key, if is_pressing { tags::pressing(tag) } else { tag })
     }
 }
 

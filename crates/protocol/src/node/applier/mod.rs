@@ -145,8 +145,8 @@ impl Applier {
 
     /// Plans the stored cut while the witnesses' responses are on their way. That changes no replica, so C2 allows it.
     pub fn plan_ahead(&mut self, shared: &mut Shared, role: &Role) {
-        let is_applying = self.is_applying();
-        let Some(cut) = self.tail.unapplied.pop_front_if(|_| !is_applying) else { return };
+        let is_worth_it = !self.is_applying() && self.are_cuts_large();
+        let Some(cut) = self.tail.unapplied.pop_front_if(|_| is_worth_it) else { return };
         match self.preparation {
             // What this node has to say about the cut goes out first.
             Preparation::JustStored => (self.preparation, shared.wake) = (Preparation::Unplanned, shared.now),
@@ -181,9 +181,9 @@ impl Applier {
         self.tail.has_committed_cut()
     }
 
-    /// Whether it has a cut to apply, and the last that it has gathered was large.
-    pub fn has_long_step(&self) -> bool {
-        self.is_applying() && self.gathered.bytes().len() >= SHARED_FROM_BYTES
+    /// Whether the last cut that it has gathered was worth several threads. The next is then likely to take long too.
+    pub fn are_cuts_large(&self) -> bool {
+        self.gathered.bytes().len() >= SHARED_FROM_BYTES
     }
 
     /// Applies some more of the next committed cut, and returns whether that finished it. Going in steps keeps the
@@ -332,7 +332,7 @@ impl Applier {
         }
         let (gathered, stores, handover) = (&self.gathered, &self.tables.stores, self.tables.handover());
         let work = &CutWork { role, cut: cut.number, gathered, stores, handover, step_records };
-        let is_large = gathered.bytes().len() >= SHARED_FROM_BYTES;
+        let is_large = self.are_cuts_large();
         let lanes = self.lanes.iter_mut().filter(|lane| !lane.is_finished());
         match self.thread_pool.as_ref().filter(|_| is_large) {
             Some(thread_pool) => {

@@ -133,7 +133,10 @@ impl Membership {
     fn yields(&mut self, shared: &mut Shared) -> bool {
         let Some(Serving { acknowledgements, has_yielded, .. }) = &mut self.serving else { return false };
         acknowledgements.drive(shared);
-        *has_yielded = !*has_yielded && !shared.effects.is_empty() && self.applier.has_long_step();
+        *has_yielded = !*has_yielded
+            && !shared.effects.is_empty()
+            && self.applier.is_applying()
+            && self.applier.are_cuts_large();
         shared.wake = if *has_yielded { shared.now } else { shared.wake };
         *has_yielded
     }

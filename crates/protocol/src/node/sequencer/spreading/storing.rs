@@ -71,7 +71,7 @@ impl Storing {
     }
 
     /// Returns whether the cut can no longer be lost. In a small cluster, the members that `keep_up` are sent it
-    /// together with the witnesses.
+    /// together with the witnesses, unless there is little to plan.
     pub fn drive(
         &mut self,
         shared: &mut Shared,
@@ -100,7 +100,7 @@ impl Storing {
         for (member, _) in self.unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
             send(self.serial, member);
         }
-        if is_new && role.map.makes_cuts() && !role.is_large {
+        if is_new && role.map.makes_cuts() && !role.is_large && applier.are_cuts_large() {
             // The others can plan the cut meanwhile. Nothing depends on that, so their responses are ignored.
             let serial = shared.serials.take(purpose::STORE);
             let others = role.map.active().filter(|member| !role.map.witnesses().contains(member));

@@ -80,7 +80,8 @@ fn a_chunk_that_a_follower_is_sent_twice_counts_once() {
 
 #[test]
 fn a_new_replica_writes_its_base_amid_updates_and_reaches_only_the_cuts_from_its_end_on() {
-    let mut story = Story::new(4, sizes());
+    // The base must outlast the update that waits for the new map.
+    let mut story = Story::new(4, Sizes { piece_bytes: 128, ..sizes() });
     story.rig.crash(3);
     while !story.rig.serving().contains(&4) {
         assert_eq!(story.reaches(4, SHARD), []);
