@@ -187,6 +187,9 @@ pub const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(7);
 pub const RELAPSE_IN_A_CROWD: Duration = Duration::from_secs(30);
 /// and probations end only once in this time, so that members come back together.
 pub const RETURN_INTERVAL: Duration = Duration::from_secs(3);
+/// A node that such a cluster has replaced for being too slow stays out for this long. Idle, it looks prompt, and each try
+/// costs six changes of map and two copies of its shards.
+pub const ABSENCE_WHEN_TOO_SLOW: Duration = Duration::from_secs(600);
 /// A change of map that can wait leaves the last one time for so many of its longest cuts, which is what the writers
 /// need to join again and to redo their work.
 pub const CUTS_TO_SETTLE: u32 = 16;

@@ -106,6 +106,8 @@ pub struct Reconfiguration {
     room: Room,
     next_tick: Time,
     next_application: Time,
+    /// Until when it applies only if its room is needed, since a crowd has dropped it for being too slow.
+    stays_out_until: Time,
     exit_at: Option<Time>,
 }
 
@@ -140,6 +142,7 @@ impl Reconfiguration {
             room: Room::default(),
             next_tick: Time::ZERO,
             next_application: Time::ZERO,
+            stays_out_until: Time::ZERO,
             exit_at: None,
         }
     }

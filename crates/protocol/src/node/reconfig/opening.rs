@@ -5,13 +5,13 @@ use super::proposal::Proposal;
 use super::reasons::Room;
 use super::{Reconfiguration, deputies, has_left};
 use crate::Time;
-use crate::map::{Configuration, Difference, Map, Opened};
+use crate::map::{Cause, Configuration, Difference, Map, Opened};
 use crate::model::ids::{Epoch, NodeId};
 use crate::node::context::Shared;
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
 use crate::node::strain::Strain;
-use crate::timing::{FAREWELL, OBJECTION_TIME, POLL_INTERVAL};
+use crate::timing::{ABSENCE_WHEN_TOO_SLOW, FAREWELL, OBJECTION_TIME, POLL_INTERVAL};
 use crate::wire::message::Request;
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
@@ -157,6 +157,12 @@ impl Reconfiguration {
         self.rank = deputies::rank(&map, shared.me.id);
         self.store.crowd = self.rank.map_or(0, |_| map.crowd());
         log_opening(shared, old.as_deref(), &map);
+        let was_behind =
+            |old: &Arc<Map>| old.index_of(shared.me.id).and_then(|me| old.cause(me)) == Some(Cause::Behind);
+        if old.as_ref().is_some_and(was_behind) && map.index_of(shared.me.id).is_none() && map.crowd() > 0 {
+            tracing::warn!(wait = ?ABSENCE_WHEN_TOO_SLOW, "this node was too slow, and waits before it joins again");
+            self.stays_out_until = shared.now + ABSENCE_WHEN_TOO_SLOW;
+        }
         // A drain is only a wish until a map shows it, and those of others may have come first.
         shared.me.draining &= map.refuses_drain(shared.me.id).is_none();
         shared.me.draining |= map.members.iter().any(|member| member.id == shared.me.id && member.draining);

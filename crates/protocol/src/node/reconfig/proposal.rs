@@ -52,6 +52,8 @@ pub struct Proposal {
     draft: Option<Draft>,
     /// E6: the nodes that get nothing from sources which answer this one promptly.
     unable: Vec<NodeId>,
+    /// The members without which a map has been drawn. To take one after all would undo the copies, and wait for its tail.
+    passed_over: Vec<NodeId>,
     /// By then, any witness that is running has seen this proposal in the configuration store, and could object.
     unopposed_at: Time,
 }
@@ -64,8 +66,20 @@ impl Proposal {
         given_up: Vec<NodeId>,
         unopposed_at: Time,
     ) -> Proposal {
-        let (participants, last, rescue, draft, unable) = Default::default();
-        Proposal { history, epoch, base, given_up, participants, last, rescue, draft, unable, unopposed_at }
+        let (participants, last, rescue, draft, unable, passed_over) = Default::default();
+        Proposal {
+            history,
+            epoch,
+            base,
+            given_up,
+            participants,
+            last,
+            rescue,
+            draft,
+            unable,
+            passed_over,
+            unopposed_at,
+        }
     }
 
     pub fn is_salvage(&self) -> bool {
@@ -122,8 +136,10 @@ impl Proposal {
                 self.unable.push(node);
             }
         }
-        let view = View::new(shared.clock.now, detector, replica.floor);
-        let mut view = View { given_up: &self.given_up, unable: &self.unable, ..view };
+        let (view, passed_over) =
+            (View::new(shared.clock.now, detector, replica.floor), self.passed_over.clone());
+        let mut view =
+            View { given_up: &self.given_up, unable: &self.unable, passed_over: &passed_over, ..view };
         let unasked = Participant::default();
         let participants =
             detector.nodes.iter().map(|it| self.participants.get(&it.member.id).unwrap_or(&unasked));
@@ -158,6 +174,9 @@ impl Proposal {
                         Continue(draft) => self.draft = draft,
                         Break(reached) => return reached,
                     }
+                    let left_out =
+                        base.map.active().filter(|it| pass.view.may_lag && !pass.chosen[it.index()]);
+                    self.passed_over = left_out.map(|it| base.map.members[it.index()].id).collect();
                 }
                 if let Some(draft) = self.draft.as_ref().filter(|draft| pass.copy(draft, last, &mut requests))
                 {

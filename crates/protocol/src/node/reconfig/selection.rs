@@ -47,6 +47,8 @@ pub struct View<'a> {
     pub may_lag: bool,
     /// E6: the nodes that cannot copy what they would have to hold.
     pub unable: &'a [NodeId],
+    /// The members that a proposal has left out, and for whose absence the others are making copies.
+    pub passed_over: &'a [NodeId],
 }
 
 impl<'a> View<'a> {
@@ -56,7 +58,7 @@ impl<'a> View<'a> {
             observed.status.as_ref().filter(|it| it.map == Some((map.cluster, map.epoch)))
         };
         let (statuses, may_lag) = (detector.nodes.iter().map(current).collect(), map.may_lag());
-        View { now, detector, statuses, given_up: &[], floor, may_lag, unable: &[] }
+        View { now, detector, statuses, given_up: &[], floor, may_lag, unable: &[], passed_over: &[] }
     }
 
     pub fn map(&self) -> &'a Map {
@@ -99,7 +101,7 @@ impl<'a> View<'a> {
         }
         if self.is_active(node) {
             return match verdict {
-                Verdict::Prompt => Fitness::Wanted,
+                Verdict::Prompt if !self.passed_over.contains(&member.id) => Fitness::Wanted,
                 _ if observed.is_lost => Fitness::RefusingMember,
                 _ if observed.is_shut || observed.has_lately_stalled(self.now) => Fitness::StallingMember,
                 _ => Fitness::LateMember,

@@ -40,7 +40,9 @@ impl Reconfiguration {
             self.exit_at.get_or_insert(shared.now + FAREWELL);
         } else if me.is_none() && !shared.me.draining && !is_stranger && shared.now >= self.next_application {
             self.next_application = shared.now + POLL_INTERVAL;
-            apply_to_join(shared, outbox, map);
+            if shared.now >= self.stays_out_until || !map.has_placed_every_replica() {
+                apply_to_join(shared, outbox, map);
+            }
         }
         self.wanting_since = self.wanting_since.filter(|_| self.is_monitor);
         // A member that trails probes too, so that it does not come back while a link of its own is down.

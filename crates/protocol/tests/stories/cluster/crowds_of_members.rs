@@ -178,3 +178,17 @@ fn a_silent_member_is_set_aside_promptly_after_anothers_crash() {
     rig.freeze(12);
     rig.run_until(1000, |rig| !rig.is_active(12));
 }
+
+#[test]
+fn a_node_that_was_replaced_for_being_too_slow_does_not_join_again_as_soon_as_it_is_idle() {
+    let mut rig = Rig::going_round(34, Settings::default());
+    let (table, slow) = (rig.create(4), 20);
+    rig.host(slow).lag_ms = 400;
+    while rig.map().members.len() == 34 {
+        rig.add(table);
+        assert!(rig.now_ms < 12_000, "it has not been replaced");
+    }
+    rig.host(slow).lag_ms = 0;
+    rig.run(5000);
+    assert_eq!(rig.map().members.len(), 33);
+}

@@ -266,6 +266,23 @@ fn a_new_holder_turns_to_the_other_source_and_is_left_out_if_it_reaches_neither(
     }
 }
 
+#[test]
+fn a_member_that_wakes_while_the_tail_is_copied_for_its_absence_stays_out_of_that_map() {
+    let mut story = calm(12, RECORDS).lag();
+    let is_give = |it: &Message| matches!(about_tail(it), Some(TailRequest::Give { .. }));
+    story.rig.hold(is_give);
+    story.rig.freeze(story.laggard);
+    story.rig.run_until(FAILOVER_MS, |rig| rig.wire.iter().any(is_give));
+    story.rig.thaw(story.laggard);
+    story.rig.run(800);
+    assert_eq!(story.rig.maps.len(), 1);
+    story.rig.release();
+    story.rig.run_until(100, |rig| rig.maps.len() == 2);
+    assert!(!story.rig.is_active(story.laggard));
+    story.rig.run_until_calm();
+    story.rig.assert_reads(story.table, 3);
+}
+
 /// The member has that epoch's last cut only in its inboxes, since no log was kept.
 #[test]
 fn the_ending_of_a_small_epoch_outlasts_large_maps() {
