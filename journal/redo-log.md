@@ -84,7 +84,7 @@ No disk took more than 98 MB, though bases were renewed only after 64 MiB, and `
 ## What a tester found
 
 A tester (a model) wrote its own reader of format 1, and recorded a ledger on five and nine real nodes through kills, pauses, changes of tables and restores, each ending in `kill -9` of all. No record was lost or wrong, and
-a full, frozen, removed or damaged disk stopped no update. It cut no power, so `fsync` is untested. These finds are open:
+a full, frozen, removed or damaged disk stopped no update. It cut no power, so `fsync` is untested. These finds have been [mended](stopping-with-a-log.md) since:
 
 | Find | How to see it | Cause |
 | --- | --- | --- |

@@ -153,10 +153,16 @@ pub fn verify_disks_alone(paths: &[PathBuf]) -> Result<DiskVerification> {
         let having = BTreeSet::from_iter(reaches.iter().filter(|it| it.has(cut)).map(|it| it.shard));
         having.into_iter().eq((0..shards).map(ShardId).chain([CATALOG]))
     };
-    let cut = BTreeSet::from_iter(reaches.iter().map(|&Reach { last, .. }| last)).into_iter().rfind(is_whole);
-    let cut = cut.with_context(|| {
+    let ends = BTreeSet::from_iter(reaches.iter().map(|&Reach { last, .. }| last));
+    let cut = ends.iter().copied().rfind(is_whole).with_context(|| {
         format!("there is no cut that every shard reaches on these disks{}", damage(&disks))
     })?;
+    // Idle disks end at different cuts, so it takes the first end at which the state was already the same.
+    let holdings =
+        Vec::from_iter(disks.iter().flat_map(|it| it.survey.holdings()).filter(|it| it.origin == origin));
+    let since = |shard| holdings.iter().filter_map(|it| it.unchanged_since(shard, cut)).min();
+    let same_from = (0..shards).map(ShardId).chain([CATALOG]).filter_map(since).max().unwrap_or(cut);
+    let cut = ends.range(same_from..=cut).copied().find(is_whole).unwrap_or(cut);
     let catalog = catalog_among(&mut disks, (origin, cut))?;
     Ok(compare(&mut disks, (origin, cut), &catalog, Sums::new()))
 }

@@ -362,3 +362,25 @@ fn while_members_live_status_says_what_a_recovery_and_a_salvage_would_each_lose(
     succeed(&mut logged.farline("recover"));
     assert_eq!(succeed(&mut logged.farline("get totals 7")).trim(), "7: total=42");
 }
+
+#[test]
+fn a_local_cluster_is_stopped_into_a_checkpoint_and_down_removes_its_logs() {
+    let sandbox = Sandbox::new();
+    let run = |arguments: &str| succeed(&mut sandbox.farline(&format!("{arguments} --cluster c")));
+    for arguments in [
+        "up --nodes 3 --redo on",
+        "table create t --records 9 a:u64",
+        "update t 7.a=5",
+        "sync",
+        "stop",
+        "down",
+    ] {
+        run(arguments);
+    }
+    assert!(!sandbox.path("c/data/node-0/redo").exists());
+    run("up --nodes 3 --redo on");
+    run("restore --checkpoint newest");
+    assert_eq!(run("get t 7").trim(), "7: a=5");
+    run("down --discard-checkpoints");
+    sandbox.assert_empty();
+}

@@ -27,5 +27,5 @@ pub use checkpoint_store::{Scheduling, confirmed_checkpoints, is_directory, remo
 pub use host::{Options, run};
 pub use log_queue::LogQueue;
 pub use predecessor::listen;
-pub use redo::{HeldFiles, REDO_FOLDER, RedoDirectory};
+pub use redo::{HeldFiles, REDO_FOLDER, RedoDirectory, remove_redo_log};
 pub use termination::Termination;

@@ -129,7 +129,8 @@ impl ClusterDirectory {
         if self.identity().is_some_and(|found| Some(&found[..]) != identity) {
             return Ok(());
         }
-        self.tear_down(discard_checkpoints).map(drop)
+        // A start that has failed must leave the logs from which it was to come back.
+        self.remove_cluster(discard_checkpoints, discard_checkpoints).map(drop)
     }
 
     /// Whether the process with this id is running, and is a node of this cluster.
@@ -201,19 +202,26 @@ impl ClusterDirectory {
 
     /// Kills every node, waits until they are gone, and removes the cluster's files but nobody else's.
     /// The data directories stay if they hold a confirmed checkpoint, unless that is to be discarded.
-    /// Returns how many nodes were running, or `None` if there was no cluster.
+    /// The redo logs in them go. Returns how many nodes were running, or `None` if there was no cluster.
     pub fn tear_down(&self, discard_checkpoints: bool) -> Result<Option<usize>> {
-        self.stop_and_remove(discard_checkpoints)
+        self.remove_cluster(discard_checkpoints, true)
+    }
+
+    fn remove_cluster(&self, discard_checkpoints: bool, discard_logs: bool) -> Result<Option<usize>> {
+        self.stop_and_remove(discard_checkpoints, discard_logs)
             .with_context(|| format!("cannot remove the cluster at {}", self.path.display()))
     }
 
-    fn stop_and_remove(&self, discard_checkpoints: bool) -> Result<Option<usize>> {
+    fn stop_and_remove(&self, discard_checkpoints: bool, discard_logs: bool) -> Result<Option<usize>> {
         let mark = match fs::read_to_string(self.path.join(MARK)) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
             other => other?,
         };
         let stopped = self.stop_processes()?;
         self.remove_contents()?;
+        for directory in self.data_directories()? {
+            farline_node::remove_redo_log(&directory, discard_logs)?;
+        }
         if !discard_checkpoints && !self.checkpoints()?.is_empty() {
             return Ok(Some(stopped));
         }
