@@ -51,3 +51,8 @@ Two shorter runs on 128 million records logged the parts of a trip and of a cut.
 
 **So the machines mostly wait, and the cure is in how they coordinate:** several cuts at once, few trios, locks that go round a slow primary, and no change of map for a member that holds nobody up.
 The slowest four machines make 3% of the moves, so the slowest 1% cannot come within 200 ms until those have less to do. That is a reason for one engine on each machine, and for fewer bytes.
+
+## The next questions
+
+Few trios, locks of two words, columns, overlapping cuts with pushed acknowledgements, and one engine for a machine have been written. Each answers a wait that only many slow machines cause, so one machine cannot show what they gain.
+What does each gain by itself on 64 machines, in turn with the code before them, and what is waited for then?
