@@ -5,7 +5,7 @@
 //! Start with `script`, the course of a run. The rest is:
 //!
 //! - what a seed picks: `plan`, `tables` and `workload`, all by `dice`;
-//! - the `world` and its `stage`: `host` and `worker` are the processes, and `network` and `config_store`
+//! - the `world` and its `stage`: `host`, `worker` and `stewards` are the processes, and `network` and `config_store`
 //!   connect them, at a cost in `capacity`;
 //! - the `faults` that strike those;
 //! - the nodes' `disks`, in the runs that have any, with their own faults and their own judge;
@@ -31,6 +31,7 @@ mod progress;
 mod salvage;
 mod script;
 mod stage;
+mod stewards;
 mod sweep;
 mod tables;
 mod worker;

@@ -87,6 +87,9 @@ pub struct Plan {
     /// Whether a worker beside a node goes through that node's relay, as a real one does unless told not to.
     #[serde(default)]
     pub uses_relays: bool,
+    /// Whether such a worker also entrusts its operations to that node's stewards.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_stewards: bool,
     /// Whether the relays form a grid, however few they are.
     #[serde(default)]
     pub has_grid: bool,
@@ -254,6 +257,7 @@ impl Plan {
             weather,
             costs,
             uses_relays,
+            has_stewards: false,
             has_grid: false,
             goes_round: false,
             nodes,

@@ -13,6 +13,7 @@ use super::network::{Farewell, Network, paths};
 use super::plan::{Habits, Plan};
 use super::progress::{PATROL_INTERVAL, Watch};
 use super::stage::{Event, Machine, ProcessId, Stage};
+use super::stewards::Stewards;
 use super::worker::Worker;
 use super::workload::Workload;
 use farline_history::History;
@@ -44,6 +45,7 @@ pub struct World {
     /// Those that are alive.
     pub hosts: BTreeMap<ProcessId, Host>,
     pub workers: BTreeMap<ProcessId, Worker>,
+    pub stewards: Stewards,
     /// The nodes that have crashed, and when. The audit still reads their logs.
     pub dead_hosts: Vec<(Time, Host)>,
     /// Every member that there has been, and its process.
@@ -90,6 +92,7 @@ impl World {
             darkness: None,
             hosts: BTreeMap::new(),
             workers: BTreeMap::new(),
+            stewards: Stewards::default(),
             dead_hosts: Vec::new(),
             lives: Vec::new(),
             stores: Vec::new(),
@@ -182,6 +185,7 @@ impl World {
     ) -> Result<bool, Violation> {
         let limit = self.stage.now + limit;
         while !goal(self) {
+            self.follow_nodes();
             let Some(event) = self.stage.next_event(limit) else { return Ok(false) };
             self.handle(event)?;
             if self.stage.scheduled > EVENTS_MAX {
@@ -196,6 +200,8 @@ impl World {
             Event::Run(id) if self.stage.take_turn(id) => {
                 let turn = if self.hosts.contains_key(&id) {
                     self.run_host(id).and_then(|()| self.run_disk(id))
+                } else if self.stewards.has(id) {
+                    self.run_steward(id)
                 } else if let Some(clerk) = self.darkness.as_mut().and_then(|it| it.clerk.as_mut()) {
                     clerk.run(&mut self.stage, &mut self.network);
                     Ok(())
@@ -258,6 +264,9 @@ impl World {
     }
 
     fn run_worker(&mut self, id: ProcessId) -> Result<(), Violation> {
+        if self.plan.has_stewards {
+            self.prepare_pipes(id);
+        }
         let worker = self.workers.get_mut(&id).expect("a process that runs is alive");
         if worker.engine.needs_introduction() {
             self.stage.diary.count("session: lost touch with every node");
@@ -276,6 +285,7 @@ impl World {
         std::mem::take(&mut worker.acknowledged)
             .into_iter()
             .try_for_each(|update| self.audit_copies(update))?;
+        self.write_pipes(id);
         self.spring_trap(id);
         Ok(())
     }

@@ -8,6 +8,7 @@ use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::lookup::Lookup;
 use crate::opening::Opening;
 use crate::shared::Shared;
+use crate::steward::Pipes;
 use crate::time_left::Call;
 use crate::{Error, Options, Result, random};
 use farline_config::ClusterName;
@@ -59,8 +60,10 @@ impl Connection {
         let (opening_took, first_addresses) = (opening.took, opening.nodes.addresses.clone());
         let back_off = machine_back_off(&secret).counting_from(clock.origin());
         let arrival = Arrival::new(back_off.clone(), random::draw() as u16);
-        let driver =
+        let pipes = Pipes::new(secret.clone(), options.on_commit_step.is_some())?;
+        let mut driver =
             Driver::new(name.clone(), secret, back_off, opening, &mut options, Arc::clone(&attendant));
+        driver.pipes = pipes;
         let shared = Shared::enrol(driver, attendant);
         Ok(Connection {
             shared,

@@ -6,6 +6,7 @@ use crate::clock::Clock;
 use crate::lookup::{Found, Lookup};
 use crate::opening::Opening;
 use crate::results::Results;
+use crate::steward::{Neighbour, Pipes};
 use crate::{CommitStep, Handover, Options, Route, random};
 use farline_config::ClusterName;
 use farline_protocol::Time;
@@ -13,6 +14,8 @@ use farline_protocol::client::ClientEngine;
 use farline_protocol::model::ids::Epoch;
 use farline_transport::{Endpoint, Ferry, Secret};
 use farline_verbs::{BackOff, Outbox};
+use rustix::event::PollFd;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +25,7 @@ pub(crate) const STOP_MIN: Duration = Duration::from_secs(2);
 pub(crate) struct Driver {
     pub engine: ClientEngine,
     pub endpoint: Endpoint,
+    pub pipes: Pipes,
     pub results: Results,
     pub name: ClusterName,
     pub clock: Clock,
@@ -49,6 +53,8 @@ pub(crate) struct Driver {
     routed_epoch: Option<Epoch>,
     /// Whether this machine had a member when the relay was chosen.
     had_local_node: bool,
+    /// The node of that relay.
+    neighbour: Option<(SocketAddr, Neighbour)>,
 }
 
 impl Driver {
@@ -71,6 +77,7 @@ impl Driver {
             engine,
             ferry: Ferry::new(secret.clone()),
             endpoint: Endpoint::new(secret),
+            pipes: Pipes::default(),
             results: Results::default(),
             name,
             clock: attendant.clock(),
@@ -89,6 +96,7 @@ impl Driver {
             last_traffic: Time::ZERO,
             routed_epoch: None,
             had_local_node: false,
+            neighbour: None,
         }
     }
 
@@ -115,7 +123,7 @@ impl Driver {
             return Duration::MAX;
         }
         self.drive(now);
-        let has_sent = !self.outbox.is_empty();
+        let has_sent = self.has_unsent();
         if self.exchange(Duration::ZERO) || has_sent {
             self.last_traffic = now;
         }
@@ -126,11 +134,15 @@ impl Driver {
 
     /// Sends all that is ready, so that the next steps do not wait for the next turn.
     pub fn flush(&mut self) {
-        while !self.outbox.is_empty() {
+        while self.has_unsent() {
             if self.exchange(Duration::ZERO) {
                 self.drive(self.clock.now());
             }
         }
+    }
+
+    fn has_unsent(&mut self) -> bool {
+        !self.outbox.is_empty() || self.pipes.has_mail(&mut self.engine)
     }
 
     /// Every node that this client knew may have been replaced. Until the configuration store says, the old addresses
@@ -165,6 +177,9 @@ impl Driver {
     pub fn drive(&mut self, now: Time) -> Time {
         self.attend(now);
         self.find_nodes_again();
+        // Whatever makes a client leave a relay holds for the stewards in the same process.
+        let neighbour = self.neighbour.filter(|(address, _)| Some(*address) == self.endpoint.relay_in_use());
+        self.pipes.prepare(&mut self.engine, now, neighbour.map(|(_, neighbour)| neighbour));
         let wake = self.engine.drive(now, &mut self.outbox);
         self.engine.nodes_that_miss_each_other().inspect(|nodes| self.ferry.offer(nodes));
         if let Some(map) = self.engine.description().map(|description| &description.map)
@@ -179,7 +194,14 @@ impl Driver {
             // A node that trails or is left out usually lives on, and comes back. Its machine is in trouble already,
             // and would only get worse if each client there opened links of its own.
             if has_local_node || !self.had_local_node || !self.endpoint.keep_relay_on_trial() {
-                match self.route.relay(&active, &machine) {
+                let relay = self.route.relay(&active, &machine);
+                self.neighbour = active.iter().find(|member| Some(member.address) == relay).map(|member| {
+                    (
+                        member.address,
+                        Neighbour { node: member.id, is_local: has_local_node, members: map.members.len() },
+                    )
+                });
+                match relay {
                     Some(relay) if !has_local_node => self.endpoint.borrow_relay(relay),
                     relay => self.endpoint.set_relay(relay),
                 }
@@ -194,11 +216,23 @@ impl Driver {
 
     /// Returns whether anything was answered.
     pub fn exchange(&mut self, wait: Duration) -> bool {
-        let mut answered = false;
-        self.endpoint.poll(&mut self.outbox, wait, |tag, result| {
+        self.exchange_beside(&[], wait)
+    }
+
+    /// The same, but it also stops waiting when one of the `others` is ready.
+    pub fn exchange_beside(&mut self, others: &[PollFd], wait: Duration) -> bool {
+        self.pipes.send(&mut self.engine);
+        let (mut answered, mut interests) = (false, self.pipes.interests());
+        interests.extend_from_slice(others);
+        self.endpoint.poll_beside(&interests, &mut self.outbox, wait, |tag, result| {
             answered = true;
             self.engine.on_response(tag, result);
         });
-        answered
+        // S4: this comes last, so that the engine has all that a steward wrote before its session was recalled.
+        let has_heard = self.pipes.receive(&mut self.engine);
+        if has_heard {
+            self.endpoint.hear_of_relay();
+        }
+        answered || has_heard
     }
 }

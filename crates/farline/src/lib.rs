@@ -70,6 +70,8 @@ mod route;
 pub mod rpc;
 mod shared;
 mod snapshot;
+#[doc(hidden)]
+pub mod steward;
 mod stops;
 mod submitted;
 mod sync;
@@ -104,6 +106,7 @@ pub use records::Records;
 pub use results::Completion;
 pub use route::{ROUTE_VARIABLE, Route};
 pub use snapshot::Snapshot;
+pub use steward::STEWARD_VARIABLE;
 pub use submitted::Submitted;
 pub use table::{RecordId, Table};
 pub use time_left::{Deadline, InCall};

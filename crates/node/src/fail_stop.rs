@@ -16,7 +16,7 @@ const MESSAGE_BYTES_MAX: usize = 4096;
 /// A file always seems ready to be written to, but one on a disk that has hung blocks for ever.
 pub const LAST_WORDS_LIMIT: Duration = Duration::from_secs(1);
 
-/// Makes a panic on any thread end the process, with no unwinding. There is no backtrace and no core dump,
+/// Makes a panic on any thread but a steward's end the process, with no unwinding. There is no backtrace and no core dump,
 /// since the agent would serve during the one, and its sockets would stay open during the other.
 pub fn end_process_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
@@ -24,6 +24,11 @@ pub fn end_process_on_panic() {
         // and cannot be made to ask again. To whoever started it, it is one that hangs.
         while panic.payload_as_str().is_some_and(|text| text.contains("alternative stack")) {
             std::thread::sleep(Duration::MAX);
+        }
+        // A steward is a client, and vouches for no memory. It starts afresh, and its workers go on by themselves meanwhile.
+        if std::thread::current().name().is_some_and(|name| name.starts_with(farline::steward::THREAD_PREFIX))
+        {
+            return log_without_waiting(format!("a steward starts afresh: it {panic}\n").as_bytes());
         }
         let _ = std::thread::Builder::new().spawn(|| {
             std::thread::sleep(LAST_WORDS_LIMIT);

@@ -148,12 +148,16 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         threads,
         disorder: options.disorder,
     };
-    let knocker = Knocker::new(secret.clone());
+    let (knocker, steward_secret) = (Knocker::new(secret.clone()), secret.clone());
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);
     settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let agent = Agent::start(listener, agent_options, memory.clone(), waker.clone())?;
+    let whereabouts = cluster.clone();
+    if let Err(error) = farline::steward::start(move || whereabouts.name(), &steward_secret, &me) {
+        tracing::warn!("the workers on this machine cannot share an engine: {error}");
+    }
     endpoint.take_ferries_at(&agent);
     endpoint.set_local_agent(Some(address));
     // No later process will have a port that the kernel has chosen.

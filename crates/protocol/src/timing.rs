@@ -100,6 +100,14 @@ pub const DROP_DELAY_MAX: Duration = Duration::from_millis(1500);
 /// While there are writers to time, an idle cluster still makes a cut this often.
 pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 
+// Stewards.
+
+/// A steward hands back an update that it has not posted in this time.
+pub const ENTRUSTED_MAX: Duration = Duration::from_secs(2);
+/// Or once its worker may have been stopped for this long. What it has posted by then has the rest of [`READY_AGE_MAX`] to
+/// reach a cut, and only after that would it have the other workers' updates evicted with it.
+pub const UNVOUCHED_MAX: Duration = Duration::from_millis(400);
+
 // Clients.
 
 /// How often deadlines are looked at. A session with work asks to be driven this often, so it can tell a pause

@@ -144,6 +144,14 @@ pub enum Rule {
     G3,
     /// Nor does a call through the view of an earlier generation.
     G4,
+    /// A steward carries an update only in the session to which it was entrusted.
+    S1,
+    /// Its worker is told of an update's batch before that can be ready.
+    S2,
+    /// A steward's ready lines are dated by the worker that has vouched for least.
+    S3,
+    /// A worker sends an entrusted update itself only when the steward no longer can.
+    S4,
 }
 
 impl Rule {
@@ -171,7 +179,7 @@ mod sabotage {
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11,
             C12, D2, E9, D1, D4, D5, D8, E8, E1, E2, E3, E4, E5, E6, E7, E10, E11, E12, E13, E14, L1, L2, L3,
             L4, L5, B1, B2, B3, B4, B5, B6, B7, B8, P5, P6, P7, P8, P9, P10, P11, P12, P13, P14, G1, G2, G3,
-            G4,
+            G4, S1, S2, S3, S4,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

@@ -49,6 +49,10 @@ struct Arguments {
     /// Put each worker beside a node, and have the relays form a grid as those of a very large cluster do.
     #[arg(long)]
     grid: bool,
+    // It is off so that a seed keeps its run. Turn it on after any change to the client (journal/stewards.md).
+    /// Put the workers beside two nodes, and have them entrust their operations to the stewards there.
+    #[arg(long)]
+    stewards: bool,
     // It is off so that these ranges test the default. Turn it on to see whether a failure needs that (journal/audit-under-e.md).
     /// Found the cluster to wait for all, as those of the other ranges are.
     #[arg(long)]
@@ -77,6 +81,7 @@ fn main() -> ExitCode {
         strict,
         bounded,
         grid,
+        stewards,
         wait_for_all,
         go_round,
         show,
@@ -87,6 +92,7 @@ fn main() -> ExitCode {
         let mut script = script.clone().unwrap_or_else(|| draw(seed));
         script.seed = seed;
         let script = if grid { script.in_a_grid() } else { script };
+        let script = if stewards { script.with_stewards() } else { script };
         let script = if wait_for_all { script.waiting_for_all() } else { script };
         if bounded { script.bounded() } else { script }
     };

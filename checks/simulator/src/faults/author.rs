@@ -79,6 +79,17 @@ impl Script {
         self
     }
 
+    /// The same, with the workers beside two nodes, whose stewards they use.
+    #[must_use]
+    pub fn with_stewards(mut self) -> Script {
+        (self.plan.uses_relays, self.plan.has_stewards) = (true, true);
+        let machines = self.plan.nodes.iter().cycle().skip(self.seed as usize % self.plan.nodes.len());
+        for (habits, &machine) in self.plan.workers.iter_mut().zip(machines.take(2).cycle()) {
+            habits.machine = machine;
+        }
+        self
+    }
+
     /// The same, in a cluster that is founded to wait for all.
     #[must_use]
     pub fn waiting_for_all(mut self) -> Script {

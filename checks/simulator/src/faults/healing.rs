@@ -27,7 +27,7 @@ pub enum Remedy {
 }
 
 impl World {
-    pub(super) fn heal_at(&mut self, moment: Time, remedy: Remedy) {
+    pub fn heal_at(&mut self, moment: Time, remedy: Remedy) {
         self.watch.faults_in_force += usize::from(!self.concerns_only_a_worker(remedy));
         self.remedies_due += 1;
         self.stage.schedule(moment, Event::Heal(remedy));

@@ -73,6 +73,16 @@ impl Network {
         })
     }
 
+    /// Where that relay is.
+    pub fn relay_in_use(&mut self, stage: &mut Stage, worker: ProcessId) -> Option<SocketAddr> {
+        self.usable_relay(stage, worker).map(|id| self.links[id].address)
+    }
+
+    /// The worker has heard from a steward in the relay's process.
+    pub fn hear_of_relay(&mut self, stage: &Stage, worker: ProcessId) {
+        self.routes.entry(worker).or_default().heard = Some(stage.now);
+    }
+
     /// Of the endpoint whose link to its relay this is.
     fn route_of(&mut self, id: LinkId) -> Option<&mut Route> {
         self.routes.get_mut(&self.links[id].caller).filter(|route| route.link == Some(id))

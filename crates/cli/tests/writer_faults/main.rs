@@ -1,11 +1,12 @@
 //! Real writer processes are stopped or killed at each step of a commit.
 //!
 //! `writer` is such a process. In `locking` it takes its own locks, and in `forwarding` it goes through the combiner.
-//! `waking` is about what it may still do after a long pause.
+//! `waking` is about what it may still do after a long pause. In `entrusted` it leaves its updates to a steward.
 
 #[path = "../common/mod.rs"]
 mod common;
 mod crowd;
+mod entrusted;
 mod forwarding;
 mod locking;
 #[path = "../client/own_process.rs"]

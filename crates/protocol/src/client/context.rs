@@ -33,6 +33,7 @@ pub mod purpose {
     pub const NAMES: u8 = 13;
     pub const VIGIL: u8 = 14;
     pub const OUTAGE: u8 = 15;
+    pub const RECALL: u8 = 16;
 }
 
 /// The cluster as this client knows it.

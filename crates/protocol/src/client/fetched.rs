@@ -63,6 +63,10 @@ impl Buffer {
         self.records
     }
 
+    pub fn used_words(&self) -> usize {
+        self.used_words
+    }
+
     /// Adds so many records of one table. They have no room until it has been [made](Self::make_room).
     #[inline]
     pub fn add(&mut self, entry: Entry, count: usize) {
@@ -200,6 +204,12 @@ impl Fetched {
     #[inline]
     pub(super) fn new(buffer: Arc<Buffer>, first: u32, records: u32) -> Fetched {
         Fetched { buffer, first, records }
+    }
+
+    /// All that was fetched of them, one behind the other.
+    #[inline]
+    pub(super) fn all_words(&self) -> &[u64] {
+        &self.buffer.words[self.buffer.span(self.first as usize..self.first as usize + self.len())]
     }
 
     /// The state that they are from.

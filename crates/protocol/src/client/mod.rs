@@ -2,13 +2,15 @@
 //!
 //! A [`ClientEngine`] takes operations, and responses from the fabric, and puts out requests and finished
 //! operations. The commit path is all inside `read` and `commit`; `rpcs` keeps the view fresh, and after a salvage
-//! `names` completes it.
+//! `names` completes it. Beside a node, it may leave its work to that node's [`steward`].
 
 mod closed_bound;
 mod commit;
 mod context;
 mod crowd;
 mod done;
+mod entrusted;
+mod entrusting;
 mod fetched;
 mod first_contact;
 mod lateness;
@@ -17,17 +19,20 @@ mod operation;
 mod own_node;
 mod parting;
 mod pauses;
+mod pipe;
 mod read;
 mod rpcs;
 mod selection;
 mod silences;
 mod standing_in;
+pub mod steward;
 
 pub use commit::CommitStep;
 pub use done::DoneQueue;
 pub use fetched::{Fetched, READ_WORDS_MAX, Run};
 pub use operation::{Counters, Done, Failure, ReadOptions, Token};
 pub use pauses::stops_that_count;
+pub use pipe::{Leave, Pipe};
 pub use selection::Selection;
 
 use crate::Time;
@@ -59,6 +64,9 @@ pub struct ClientEngine {
     names: names::Names,
     reader: read::Reader,
     writer: commit::Writer,
+    entrusted: entrusted::Entrusted,
+    /// Whether it is a steward's, and should have a session for its workers.
+    offers_session: bool,
     /// A client that only reads has none.
     forms: Option<Box<Forms>>,
     /// Where its operations were when it was last driven.
@@ -104,6 +112,8 @@ impl ClientEngine {
             names: names::Names::default(),
             reader: read::Reader::default(),
             writer: commit::Writer::default(),
+            entrusted: entrusted::Entrusted::default(),
+            offers_session: false,
             forms: None,
             census: Census::default(),
             next_expiry: Time::ZERO,
@@ -292,32 +302,76 @@ impl ClientEngine {
         guard: Option<Place>,
     ) {
         self.shared.stage_times.note_updates(1);
-        let has_lapsed = time.start < self.lapsed_before;
-        let places = guard.into_iter().chain(update.places.iter().copied());
-        match self.refusal(places).or(has_lapsed.then_some(Failure::Paused)) {
-            Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
-            None => {
-                let time = time.start..time.end.saturating_sub(self.excused);
-                self.writer.submit(errand, &[token], time, update.as_rows(), guard);
-            }
-        }
+        let time = time.start..time.end.saturating_sub(self.excused);
+        self.admit((errand, errand == Errand::Update), &[token], time, update.as_rows(), guard);
     }
 
     /// Carries out many updates of one form, each as a step of its own. They have one of the `tokens` each.
     #[inline]
     pub fn update_each(&mut self, tokens: &[Token], time: Range<Time>, rows: Rows, guard: Option<Place>) {
         assert_eq!(tokens.len(), rows.count, "each update has a token");
-        // But for lost records, the first row stands for all.
-        let has_losses = self.view.as_ref().is_some_and(|view| view.has_losses);
-        let telling = rows.slice(0..if has_losses { rows.count } else { rows.count.min(1) }).places;
-        let is_refused = || self.refusal(guard.iter().chain(telling).copied()).is_some();
-        if rows.count > 0 && time.start >= self.lapsed_before && !is_refused() {
+        if rows.count > 0 {
             self.shared.stage_times.note_updates(rows.count);
             let time = time.start..time.end.saturating_sub(self.excused);
-            return self.writer.submit(Errand::Update, tokens, time, rows, guard);
+            self.admit((Errand::Update, true), tokens, time, rows, guard);
         }
+    }
+
+    /// Gives the worker's own writer what the steward will not carry out.
+    fn take_back(&mut self) {
+        for parcel in std::mem::take(&mut self.entrusted.handed_back) {
+            if self.hidden_pause_found_at.is_some_and(|found| parcel.time.start < found) {
+                self.shared
+                    .done
+                    .extend(parcel.tokens.iter().map(|&it| Done::Update(it, Err(Failure::Paused))));
+            } else {
+                self.admit(
+                    (Errand::Update, false),
+                    &parcel.tokens,
+                    parcel.time.clone(),
+                    parcel.rows(),
+                    parcel.guard,
+                );
+            }
+        }
+    }
+
+    /// Gives at least one update to the steward or to the writer, or ends it at once.
+    #[inline]
+    fn admit(
+        &mut self,
+        kind @ (errand, may_be_entrusted): (Errand, bool),
+        tokens: &[Token],
+        time: Range<Time>,
+        rows: Rows,
+        guard: Option<Place>,
+    ) {
+        // But for lost records, the first row stands for all.
+        let has_losses = self.view.as_ref().is_some_and(|view| view.has_losses);
+        let telling = if has_losses { rows.places } else { &rows.places[..rows.form.records()] };
+        let has_lapsed = time.start < self.lapsed_before;
+        match (
+            self.refusal(guard.iter().chain(telling).copied()).or(has_lapsed.then_some(Failure::Paused)),
+            tokens,
+        ) {
+            (None, _) if may_be_entrusted && self.entrusted.takes(tokens, &time, rows, guard) => {}
+            (None, _) => self.writer.submit(errand, tokens, time, rows, guard),
+            (Some(failure), &[token]) => self.shared.done.push_back(Done::Update(token, Err(failure))),
+            (Some(_), _) => self.admit_singly(kind, tokens, time, rows, guard),
+        }
+    }
+
+    #[cold]
+    fn admit_singly(
+        &mut self,
+        kind: (Errand, bool),
+        tokens: &[Token],
+        time: Range<Time>,
+        rows: Rows,
+        guard: Option<Place>,
+    ) {
         for (row, &token) in tokens.iter().enumerate() {
-            self.update_filled(token, time.clone(), rows.row(row), guard);
+            self.admit(kind, &[token], time.clone(), rows.slice(row..row + 1), guard);
         }
     }
 
@@ -325,8 +379,12 @@ impl ClientEngine {
     /// which must be in range. Its lock is then asked for as those reads leave. No outcome depends on it.
     #[inline]
     pub fn reserve(&mut self, place: Place, lines: Lines) {
-        if lines != Lines::default() && Lines::all(place).has_all(lines) {
-            self.writer.reservations.add(self.shared.stage_times.reads() as u64, place, lines);
+        let reads = self.shared.stage_times.reads() as u64;
+        if lines != Lines::default()
+            && Lines::all(place).has_all(lines)
+            && !self.entrusted.reserves(self.shared.now, reads, place, lines)
+        {
+            self.writer.reservations.add(reads, place, lines);
         }
     }
 
@@ -438,6 +496,7 @@ impl ClientEngine {
             purpose::ROUND | purpose::PIN | purpose::CLOCK | purpose::VIGIL | purpose::OUTAGE => {
                 self.reader.on_response(&mut self.shared, label, result)
             }
+            purpose::RECALL => self.entrusted.on_response(&mut self.shared, label, result),
             purpose::JOIN => {
                 if let Some(metadata) = self.writer.on_join_response(&mut self.shared, label, result) {
                     self.rpcs.learn(metadata);
@@ -493,6 +552,10 @@ impl ClientEngine {
             }
             None => {}
         }
+        self.entrusted.send(&mut self.shared, self.view.as_ref(), &self.writer, &self.pauses);
+        self.view.iter().for_each(|view| self.entrusted.watch(&mut self.shared, view, outbox));
+        self.take_back();
+        self.writer.keeps_session = self.offers_session || self.entrusted.expects_some_back();
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRY_INTERVAL;
             if let Some(obstacle) = &self.shared.obstacle {
@@ -511,18 +574,22 @@ impl ClientEngine {
         }
         let shared = &mut self.shared;
         if let Some(view) = &self.view {
-            self.reader.drive(shared, view, outbox, self.writer.updates());
+            self.reader.drive(shared, view, outbox, self.writer.updates() + self.entrusted.updates());
         }
         self.census = Census::default();
         self.reader.count_stages(&mut self.census);
         let reads_waiting = self.census[Stage::ReadQueue as usize] as u64;
         self.writer.reservations.reads_begun =
             (shared.stage_times.reads() as u64).saturating_sub(reads_waiting);
+        self.entrusted.send_reservations(self.writer.reservations.reads_begun);
         if let Some(view) = &self.view {
             self.writer.drive(shared, view, outbox, &self.pauses, &mut self.reader.lateness);
         }
         self.rpcs.drive(shared, self.view.as_ref(), outbox);
-        let has_work = !(self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle());
+        let has_work = !(self.rpcs.is_idle()
+            && self.reader.is_idle()
+            && self.writer.is_idle()
+            && self.entrusted.is_empty());
         if has_work {
             shared.is_due(self.next_expiry);
             self.view.iter().for_each(|view| self.parting.ask(shared, view, self.rpcs.addresses(), outbox));
@@ -549,6 +616,9 @@ impl ClientEngine {
     /// waits in the combiner may be overtaken.
     pub fn settle_unknown_updates(&mut self) {
         self.writer.end_session();
+        if self.entrusted.has_overdue() {
+            self.entrusted.stop_waiting();
+        }
     }
 
     /// How many updates wait for a closed shard.
@@ -558,13 +628,15 @@ impl ClientEngine {
 
     /// Whether it has updates that wait for a session.
     pub fn is_settling(&self) -> bool {
-        self.writer.needs_session()
+        self.writer.needs_session() || self.entrusted.has_overdue()
     }
 
     fn expire(&mut self, passed: Time) {
         self.shared.passed = passed;
         self.rpcs.expire(&mut self.shared);
         self.reader.expire(&mut self.shared);
+        self.entrusted.expire(&mut self.shared, |_, deadline| deadline <= passed);
+        self.take_back();
         self.writer.expire(&mut self.shared);
     }
 

@@ -85,3 +85,16 @@ pub struct Counters {
     /// Requests of this writer that an agent rejected because it had been evicted.
     pub late_writes_rejected: u64,
 }
+
+impl Counters {
+    pub(super) fn to_array(self) -> [u64; 6] {
+        let Counters { torn_reads, extra_trips, forwarded, lock_conflicts, evictions, late_writes_rejected } =
+            self;
+        [torn_reads, extra_trips, forwarded, lock_conflicts, evictions, late_writes_rejected]
+    }
+
+    pub(super) fn from_array(counts: [u64; 6]) -> Counters {
+        let [torn_reads, extra_trips, forwarded, lock_conflicts, evictions, late_writes_rejected] = counts;
+        Counters { torn_reads, extra_trips, forwarded, lock_conflicts, evictions, late_writes_rejected }
+    }
+}

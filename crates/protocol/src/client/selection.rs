@@ -50,6 +50,11 @@ impl Selection {
         self.0.ranks[self.0.ranks.len() - 1].into()
     }
 
+    /// The numbers of those words.
+    pub(super) fn selected(&self) -> impl Iterator<Item = u16> {
+        (0..).zip(self.0.ranks.windows(2)).filter(|(_, ranks)| ranks[0] < ranks[1]).map(|(word, _)| word)
+    }
+
     pub(super) fn slot_bits(&self) -> &[u8] {
         &self.0.slot_bits
     }

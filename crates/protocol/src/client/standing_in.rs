@@ -19,13 +19,13 @@ impl ClientEngine {
     /// When it should next be driven, to keep its readings of the nodes' clocks fresh and its session alive. It is `None` while anything is
     /// under way.
     pub fn idle_until(&self) -> Option<Time> {
-        let is_idle = self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle();
+        let is_idle = self.rpcs.is_idle() && self.reader.is_idle() && !self.has_updates();
         is_idle.then(|| self.writer.idle_until(self.shared.now))?
     }
 
     /// Whether it has updates that are not over, or whose outcome it has yet to learn.
     pub fn has_updates(&self) -> bool {
-        !self.writer.is_idle()
+        !(self.writer.is_idle() && self.entrusted.is_empty())
     }
 
     /// For a client that is about to end. It gives up what is reserved, and returns whether a few more turns would free
@@ -44,6 +44,8 @@ impl ClientEngine {
     /// As [`interrupt`](Self::interrupt), for the `chosen` updates alone.
     pub fn interrupt_updates(&mut self, chosen: impl Fn(Token) -> bool) {
         let trouble = std::mem::replace(&mut self.shared.trouble, "interrupted".into());
+        self.entrusted.expire(&mut self.shared, |token, _| token.is_none_or(&chosen));
+        self.take_back();
         self.writer.interrupt(&mut self.shared, chosen);
         self.shared.trouble = trouble;
     }

@@ -27,6 +27,16 @@ impl Lines {
         Lines((1 << (place.slot_words() / LINE_WORDS)) - 1)
     }
 
+    /// As they go to a steward.
+    pub(crate) fn to_words(self) -> [u64; 2] {
+        [self.0 as u64, (self.0 >> 64) as u64]
+    }
+
+    /// The reverse.
+    pub(crate) fn from_words([low, high]: [u64; 2]) -> Lines {
+        Lines(u128::from(low) | u128::from(high) << 64)
+    }
+
     /// Adds the line that `span` is in.
     #[inline]
     pub fn add(&mut self, span: Span) {

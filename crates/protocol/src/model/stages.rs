@@ -109,6 +109,12 @@ impl StageTimes {
         self.0.iter_mut().zip(census).for_each(|(sum, &operations)| *sum += seconds * operations as f64);
     }
 
+    /// The same times, for operations that somebody else has counted.
+    pub(crate) fn without_counts(mut self) -> StageTimes {
+        (self.0[READS], self.0[UPDATES]) = (0.0, 0.0);
+        self
+    }
+
     /// As a writer tells them to the sequencer: two to a word, and rounded.
     pub(crate) fn to_line(self) -> [u64; 8] {
         let half = |index: usize| u64::from((self.0.get(index).copied().unwrap_or(0.0) as f32).to_bits());

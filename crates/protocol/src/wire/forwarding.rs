@@ -120,6 +120,15 @@ pub(crate) fn first_update(forwarding: &[u64], steps: &mut Vec<Step>) -> Option<
     Some((RequestId((heading >> 32) as u32), errand, 1 + words.len()))
 }
 
+/// The request ids in a list of forwarded updates that this process has made.
+pub(crate) fn request_ids(mut forwarding: &[u64]) -> impl Iterator<Item = RequestId> {
+    std::iter::from_fn(move || {
+        let heading = *forwarding.first()?;
+        forwarding = &forwarding[1 + heading as usize % (1 << STEP_COUNT_BITS) * STEP_WORDS..];
+        Some(RequestId((heading >> 32) as u32))
+    })
+}
+
 impl RequestOutcome {
     pub(crate) fn to_word(self) -> u64 {
         u64::from(self.request_id.0) << 32 | u64::from(self.answer.0)

@@ -320,6 +320,13 @@ pub enum Command {
     PinSlots(Vec<SlotId>),
     /// Nothing, but the answer names a cut that is no older than the question.
     NameCut,
+    /// Evict a steward's session, and say what became of it.
+    Recall {
+        /// The cluster that it belongs to.
+        cluster: u64,
+        /// The session.
+        session: Incarnation,
+    },
 }
 
 impl Command {
@@ -334,6 +341,7 @@ impl Command {
                 | Command::Pin(_)
                 | Command::PinSlots(_)
                 | Command::Join { .. }
+                | Command::Recall { .. }
                 | Command::Stop(_, StopStep::Renew)
         )
     }
@@ -424,6 +432,13 @@ pub enum Response {
     Stopping(Option<SessionOutcome>),
     /// The same, under a map that takes no updates. What has happened is on too few machines to be acknowledged.
     StoppingShort(Option<SessionOutcome>),
+    /// See [`Command::Recall`].
+    Recalled {
+        /// What became of the session, unless that is too long ago.
+        outcome: Option<SessionOutcome>,
+        /// Otherwise what has happened is on too few machines.
+        may_acknowledge: bool,
+    },
     /// See [`Request::Remnants`].
     Remnants(Remnants),
     /// The tables that there were after this cut.

@@ -14,6 +14,7 @@ pub mod passing;
 pub mod remnants;
 pub(crate) mod scope;
 pub mod snapshot;
+pub mod steward;
 pub mod tail;
 pub mod version;
 

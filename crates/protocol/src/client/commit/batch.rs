@@ -8,7 +8,7 @@ use super::request::{Kind, Sender};
 use crate::Time;
 use crate::client::context::{Shared, purpose};
 use crate::client::lateness::Lateness;
-use crate::client::operation::{Failure, PREFETCH_AHEAD};
+use crate::client::operation::{Failure, PREFETCH_AHEAD, Token};
 use crate::map::COPIES;
 use crate::model::activity::Statistics;
 use crate::model::bounded::Guard;
@@ -92,6 +92,12 @@ impl Batch {
 
     pub fn updates(&self) -> usize {
         self.decided.updates()
+    }
+
+    /// The updates that happen if it is in a cut, unless the arbiter refuses them.
+    pub fn committing(&self) -> impl Iterator<Item = Token> {
+        let rows = self.decided.columns().iter().flat_map(|column| &column.rows);
+        rows.filter(|row| matches!(row.fate, Fate::Commits { .. })).map(|row| row.token)
     }
 
     /// When each of its columns was handed over.

@@ -98,7 +98,7 @@ impl Writer {
             ready.flat_map(Batch::handovers).chain(forwarded.values().map(|update| update.terms.handed_over));
         let work = Work {
             batches: &self.batches,
-            is_under_way: !self.is_idle(),
+            is_under_way: self.keeps_session || !self.is_idle(),
             is_forwarded: !forwarded.is_empty(),
             awaits_settling: self.awaits_settling(),
             first_stop: || pauses.first_stop(now, || handovers.min()),

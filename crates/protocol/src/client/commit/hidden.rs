@@ -132,6 +132,13 @@ impl HiddenPauses {
         self.has_baseline
     }
 
+    /// Whether any pause before this `moment` has been found, and reported.
+    pub fn has_looked_since(&self, moment: Time) -> bool {
+        let is_fresh =
+            |clock: &NodeClock| clock.is_trusted && clock.comparison.is_some_and(|it| it.asked >= moment);
+        !self.is_halted && self.clocks.iter().any(is_fresh)
+    }
+
     /// What follows from the responses until `now`.
     pub fn find(&mut self, now: Time) -> Option<Finding> {
         let mut is_found = self.clocks.iter().any(|clock| clock.is_outrun_by(clock.reached, now));

@@ -24,6 +24,7 @@ mod holds;
 mod hot;
 mod locking;
 mod losers;
+mod notices;
 mod petitioning;
 mod policy;
 mod pulse;
@@ -78,6 +79,8 @@ use window::Window;
 #[derive(Debug, Default)]
 pub struct Writer {
     session: Option<Session>,
+    /// Whether it wants a session even with no updates.
+    pub keeps_session: bool,
     /// The latest incarnation, and the one before it.
     incarnations: [Option<Incarnation>; 2],
     /// The epoch in which it last joined.
@@ -249,7 +252,7 @@ impl Writer {
         pauses: &Pauses,
         lateness: &mut Lateness,
     ) {
-        let is_busy = self.session.is_some() && !self.is_idle();
+        let is_busy = self.session.is_some() && (self.keeps_session || !self.is_idle());
         self.hidden_pauses.compare_clocks(shared, view, outbox, is_busy);
         self.fail_unusable(shared, view);
         self.leave_outgrown_scope();

@@ -44,7 +44,8 @@ impl Writer {
     }
 
     pub(super) fn join(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
-        if !self.is_idle() && self.joining.is_none() && shared.is_due(self.next_join) {
+        if (self.keeps_session || !self.is_idle()) && self.joining.is_none() && shared.is_due(self.next_join)
+        {
             let [previous, forget] = self.incarnations;
             let serial = shared.serials.take(purpose::JOIN);
             self.joining = Some((serial, shared.now, view.metadata.clone()));

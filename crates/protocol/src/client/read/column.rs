@@ -30,6 +30,8 @@ pub struct Terms {
     pub began: Option<Time>,
     /// How often their state has grown too old before they had their records.
     pub overtaken: u8,
+    /// Whether they have been with the steward in vain.
+    pub is_taken_back: bool,
 }
 
 impl Terms {

@@ -3,10 +3,12 @@
 //! `lateness` has them wait for an update that a fault has held up for too long, and `vigil` keeps them meanwhile.
 //! `outages` keeps those that need a member which does not serve. `replicas` says where each shard is read, and `laggards`
 //! where else. `pinning` keeps those whose state must be pinned. A round is made of its `contents`, its `state` and its `trip`.
+//! `entrusted` keeps the columns that the machine's steward fetches instead.
 
 mod added;
 mod column;
 mod contents;
+mod entrusted;
 mod excerpt;
 mod intake;
 mod laggards;
@@ -35,9 +37,11 @@ use crate::model::stages::{Census, Stage};
 use crate::model::table::Place;
 use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
 use crate::wire::message::{self, Request, Response};
+use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::{self, Label};
 use added::Added;
 use column::{Column, Terms};
+use entrusted::Entrusted;
 use farline_verbs::{Fault, Outbox};
 use outages::Outages;
 use pace::Pace;
@@ -56,6 +60,7 @@ use vigil::Vigil;
 #[derive(Debug, Default)]
 pub struct Reader {
     waiting: Queue,
+    pub entrusted: Entrusted,
     pinning: Vec<Pinning>,
     rounds: Vec<Round>,
     spare_rounds: Vec<Round>,
@@ -86,6 +91,7 @@ impl Reader {
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty()
             && self.rounds.is_empty()
+            && self.entrusted.is_empty()
             && self.pinning.is_empty()
             && self.vigil.is_empty()
             && self.outages.is_empty()
@@ -105,8 +111,9 @@ impl Reader {
             .pinning
             .iter()
             .any(|pinning| pinning.rpc.is_some() && now > pinning.next_try + VIEW_STALE_AFTER);
+        self.entrusted.look(shared, &mut self.waiting);
         if self.first_deadline <= passed {
-            let mut first = Time::MAX;
+            let mut first = self.entrusted.first_deadline();
             self.fail(shared, |terms, _| {
                 first = first.min(terms.deadline);
                 (terms.deadline <= passed).then(|| Failure::TimedOut(trouble.clone()))
@@ -116,6 +123,7 @@ impl Reader {
     }
 
     pub fn fail_unusable(&mut self, shared: &mut Shared, view: &View) {
+        self.entrusted.take_all_back(&mut self.waiting);
         self.fail(shared, |_, places| view.unusable(places.iter().copied()));
     }
 
@@ -200,6 +208,32 @@ impl Reader {
         }
     }
 
+    /// The steward has sent the records of some reads of a parcel.
+    pub fn on_records(&mut self, shared: &mut Shared, of: (u32, Snapshot), tail: &[u64]) {
+        self.entrusted.on_records(shared, &mut self.spares, of, tail);
+    }
+
+    pub fn on_declined(&mut self, parcel: u32) {
+        self.entrusted.on_declined(parcel, &mut self.waiting);
+    }
+
+    pub fn on_pipe_closed(&mut self) {
+        self.entrusted.on_closed(&mut self.waiting);
+    }
+
+    /// Sends the first waiting columns to the steward, as far as it should have them. Returns whether the pace holds others back.
+    fn entrust(&mut self, shared: &mut Shared, view: &View, updates: usize) -> bool {
+        let has_company = !self.rounds.is_empty() || self.waiting.reads() > 1 || updates > 0;
+        while self.waiting.columns().next().is_some_and(|it| self.entrusted.takes(view, it, has_company)) {
+            let Some(reads_max) = self.room(shared, updates) else { return true };
+            let mut column = self.waiting.pop_front_if(|_| true).expect("it has just been looked at");
+            self.waiting.prepend((reads_max < column.rows.len()).then(|| column.split_off(reads_max)));
+            self.pace.note_round(shared.now, column.rows.len());
+            self.entrusted.send(shared.now, view, column);
+        }
+        false
+    }
+
     /// `updates` is how many the writer has under way or waiting, which set the pace of a backlog of reads.
     pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, updates: usize) {
         self.lateness.forget_if_outrun(shared.now);
@@ -221,6 +255,7 @@ impl Reader {
                 }
             }
         }
+        let is_held_back = self.entrust(shared, view, updates);
         self.keep_vigil(shared, view, outbox);
         if view.map().reads_ask_store() {
             self.share_a_pin();
@@ -233,7 +268,11 @@ impl Reader {
                 pinning.next_try = shared.now + CLIENT_RETRY_INTERVAL;
             }
         }
-        while !self.waiting.is_empty() && self.may_start_round(shared) && shared.is_due(self.paused_until) {
+        while !is_held_back
+            && !self.waiting.is_empty()
+            && self.may_start_round(shared)
+            && shared.is_due(self.paused_until)
+        {
             // C7: only the replicas that served in that epoch have saved the slots.
             let has_lapsed = |terms: &Terms| {
                 terms.has_pinned_slots() && terms.at.is_some_and(|at| at.epoch < view.map().epoch)
@@ -309,7 +348,11 @@ impl Reader {
             return Some(usize::MAX);
         }
         let under_way: usize = self.rounds.iter().map(|round| round.contents.reads.reads()).sum();
-        self.pace.room(shared, self.waiting.reads(), under_way + shared.done.len() + updates)
+        self.pace.room(
+            shared,
+            self.waiting.reads(),
+            under_way + self.entrusted.reads() + shared.done.len() + updates,
+        )
     }
 
     /// Takes the waiting reads that are of the same state as the first. If it took only those at the head of the queue, a backlog

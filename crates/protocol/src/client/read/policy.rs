@@ -53,6 +53,10 @@ pub const GATHERED_RECORDS_MIN: usize = 3;
 
 /// A read that has a round to itself, and no more records than this, is sent to as few members as it can be.
 pub const LONE_RECORDS_MAX: usize = 32;
+/// A column with more records than this for each member is not entrusted to a steward.
+pub const ENTRUSTED_PER_MEMBER_MAX: usize = 128;
+/// A worker reads by itself what its steward has not answered in this time.
+pub const ENTRUSTED_LATE_AFTER: Duration = Duration::from_millis(400);
 /// How often the replicas are chosen anew.
 pub const CHOICE_INTERVAL: Duration = Duration::from_millis(100);
 /// A member's usual response time is a mean over about so many responses.

@@ -101,12 +101,20 @@ impl Commands {
             {
                 return Ok(Some(Owed::Account(previous)));
             }
+            Command::Recall { cluster, session }
+                if !role.takes_updates
+                    && cluster == role.map.cluster
+                    && self.stopping.is_under_way(shared.now, draft) =>
+            {
+                return Ok(Some(Owed::Recalled(session)));
+            }
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
             Command::Create(_)
             | Command::Grow(..)
             | Command::Rename(..)
             | Command::Install { .. }
             | Command::Join { .. }
+            | Command::Recall { .. }
                 if !role.takes_updates =>
             {
                 return Err(Response::NotNow(why_no_updates(&role.map)).into());
@@ -118,7 +126,9 @@ impl Commands {
             Command::Drop(_) | Command::Restored(..) if !role.map.makes_cuts() => {
                 return Err(Response::NotNow(why_no_updates(&role.map)).into());
             }
-            Command::Join { cluster, .. } if cluster != role.map.cluster => {
+            Command::Join { cluster, .. } | Command::Recall { cluster, .. }
+                if cluster != role.map.cluster =>
+            {
                 return Err(Response::NotNow(BOOTSTRAPPED_ANEW.into()).into());
             }
             // R13: these read the state after this cut.
@@ -215,6 +225,10 @@ impl Commands {
                     draft.record(Event::Restored(state, names.clone()));
                 }
             }
+            Command::Recall { session, .. } => {
+                let is_final = evict(shared, draft, sessions, Some(session));
+                return Ok(is_final.then_some(Owed::Recalled(session)));
+            }
             Command::Join { previous, forget, .. } => {
                 return self.join(shared, draft, sessions, previous, forget);
             }
@@ -245,12 +259,8 @@ impl Commands {
         previous: Option<Incarnation>,
         forget: Option<Incarnation>,
     ) -> Result<Option<Owed>, Box<Response>> {
-        if let Some(writer_id) = previous.and_then(|previous| draft.metadata.writer_id_of(previous)) {
-            sessions.evict(shared, draft, writer_id, Eviction::Rejoining);
-        }
-        // Its account is not final while the combiner has decisions on their way to a cut. And a
-        // writer that joins before a table goes would only be evicted again.
-        if draft.combiner.owes(|writer| Some(writer) == previous) || self.drops.is_clearing() {
+        // A writer that joins before a table goes would only be evicted again.
+        if !evict(shared, draft, sessions, previous) || self.drops.is_clearing() {
             return Ok(None);
         }
         if draft.metadata.stop.is_some() {
@@ -259,4 +269,18 @@ impl Commands {
         let session = sessions.join(shared.now, draft, previous, forget).map_err(Response::NotNow)?;
         Ok(Some(Owed::WriterId { session, previous }))
     }
+}
+
+/// Ends a `session` if it still stands. Returns whether its account is final, which it is not while the combiner has decisions on
+/// their way to a cut.
+fn evict(
+    shared: &mut Shared,
+    draft: &mut Draft,
+    sessions: &mut Sessions,
+    session: Option<Incarnation>,
+) -> bool {
+    if let Some(writer_id) = session.and_then(|session| draft.metadata.writer_id_of(session)) {
+        sessions.evict(shared, draft, writer_id, Eviction::Rejoining);
+    }
+    !draft.combiner.owes(|writer| Some(writer) == session)
 }

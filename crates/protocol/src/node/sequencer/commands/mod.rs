@@ -58,6 +58,8 @@ pub enum Owed {
     },
     /// To a writer that cannot join during a stop: what became of its previous incarnation.
     Account(Option<Incarnation>),
+    /// To a worker: what became of its steward's session.
+    Recalled(Incarnation),
     /// It rests on the metadata, and only a cut that closes shows that to be the latest (C3).
     Rejection(Rejection),
 }
@@ -66,7 +68,7 @@ impl Owed {
     /// D8: whether its caller goes on to any member, which must have applied the cut: with a key, for a snapshot, or to
     /// find its last session's locks stale.
     pub fn awaits_settling(&self) -> bool {
-        matches!(self, Owed::Snapshot(_) | Owed::WriterId { .. } | Owed::Account(_))
+        matches!(self, Owed::Snapshot(_) | Owed::WriterId { .. } | Owed::Account(_) | Owed::Recalled(_))
     }
 
     /// `metadata` is that after the cut. The response must wait until that has closed.
@@ -80,6 +82,10 @@ impl Owed {
             Owed::ClientMetadata => Response::Described(ClientMetadata::new(&role.map, metadata)),
             Owed::Rejection(rejection) => Response::Rejected(rejection),
             Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, metadata.cut, pin)),
+            Owed::Recalled(session) => Response::Recalled {
+                outcome: metadata.departed.session_outcome(session),
+                may_acknowledge: role.takes_updates,
+            },
             Owed::Account(previous) => {
                 let response = if role.takes_updates { Response::Stopping } else { Response::StoppingShort };
                 response(account(previous))

@@ -1,0 +1,190 @@
+//! A steward's thread in a node. It has an engine only while it has workers, and shares nothing with the node's other threads.
+
+use super::pipe::{Arrival, Door, Pipe};
+use crate::Options;
+use crate::attendant::Attendant;
+use crate::driver::Driver;
+use crate::lookup::Nodes;
+use crate::opening::Opening;
+use farline_config::ClusterName;
+use farline_protocol::client::steward::{Steward, WorkerId};
+use farline_protocol::map::Member;
+use farline_protocol::wire::steward::{Duty, Mail};
+use farline_transport::{Secret, machine_back_off};
+use rustix::event::epoll::{self, Event, EventData, EventFlags};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Resource, getrlimit};
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::{Duration, Instant};
+
+/// The names of the stewards' threads begin with this. A panic there need not end the node, since the workers go on without them.
+pub const THREAD_PREFIX: &str = "steward-";
+
+/// A steward has no more pipes than this, and takes no more than one in so many of the node's descriptors.
+const PIPES_MAX: u64 = 2048;
+const DESCRIPTORS_ONE_IN: u64 = 16;
+/// A pipe whose worker has not proved the secret by then is closed.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
+/// The longest wait, and the pause after a failure.
+const REST: Duration = Duration::from_secs(1);
+const LISTENER: u64 = 0;
+
+/// Starts the stewards of the node that is this `member`. They run until its process ends. `cluster` gives the cluster's present name.
+pub fn start(
+    cluster: impl Fn() -> ClusterName + Clone + Send + 'static,
+    secret: &Secret,
+    member: &Member,
+) -> io::Result<()> {
+    for (duty, name) in Duty::ALL.into_iter().zip(["reads", "updates"]) {
+        let door = Door { secret: secret.clone(), node: member.id, duty };
+        let (listener, cluster, member) = (door.listen()?, cluster.clone(), member.clone());
+        let run = move || {
+            loop {
+                let _ = poll(&mut [PollFd::new(&listener, PollFlags::IN)], None);
+                let serve = || Serving::new(&listener, &door, driver_of(cluster(), &door, &member))?.run();
+                if !matches!(catch_unwind(AssertUnwindSafe(serve)), Ok(Ok(()))) {
+                    std::thread::sleep(REST);
+                }
+            }
+        };
+        std::thread::Builder::new().name(format!("{THREAD_PREFIX}{name}")).spawn(run)?;
+    }
+    Ok(())
+}
+
+/// An ordinary client's, which learns of the cluster from this node and goes through its relay.
+fn driver_of(cluster: ClusterName, door: &Door, member: &Member) -> Driver {
+    let nodes = Nodes { addresses: vec![member.address], machine: member.machine.clone(), own: None };
+    let opening =
+        Opening { nodes, cluster: None, config_store_failure: None, lookup: None, took: Duration::ZERO };
+    let attendant = Attendant::of_this_process();
+    let back_off = machine_back_off(&door.secret).counting_from(attendant.clock().origin());
+    let mut driver =
+        Driver::new(cluster, door.secret.clone(), back_off, opening, &mut Options::default(), attendant);
+    driver.engine.keep_to_history();
+    driver
+}
+
+struct Caller {
+    pipe: Pipe,
+    accepted: Instant,
+    /// Once it has proved the secret.
+    id: Option<WorkerId>,
+    /// Whether the steward waits for room in its pipe.
+    is_blocked: bool,
+}
+
+struct Serving<'a> {
+    listener: &'a OwnedFd,
+    door: &'a Door,
+    driver: Driver,
+    steward: Steward,
+    sockets: OwnedFd,
+    /// By their numbers among the `sockets`.
+    callers: BTreeMap<u64, Caller>,
+    numbers: BTreeMap<WorkerId, u64>,
+    last_number: u64,
+}
+
+impl<'a> Serving<'a> {
+    fn new(listener: &'a OwnedFd, door: &'a Door, driver: Driver) -> io::Result<Serving<'a>> {
+        let sockets = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        // Each edge is one try, so a lack of descriptors does not keep the thread busy.
+        epoll::add(&sockets, listener, EventData::new_u64(LISTENER), EventFlags::IN | EventFlags::ET)?;
+        let (steward, (callers, numbers)) = (Steward::new(door.duty), Default::default());
+        Ok(Serving { listener, door, driver, steward, sockets, callers, numbers, last_number: LISTENER })
+    }
+
+    /// Serves until the last worker has gone.
+    fn run(mut self) -> io::Result<()> {
+        let mut events = Vec::with_capacity(256);
+        loop {
+            self.receive(&mut events)?;
+            let is_deserted = self.steward.is_deserted(&mut self.driver.engine);
+            if (self.callers.is_empty() && is_deserted) || self.driver.engine.went_back().is_some() {
+                return if self.last_number == LISTENER {
+                    Err(io::ErrorKind::WouldBlock.into())
+                } else {
+                    Ok(())
+                };
+            }
+            let mut wait = REST;
+            if !is_deserted {
+                let now = self.driver.clock.now();
+                self.driver.attend(now);
+                self.turn(now);
+                let wake = self.driver.drive(now).min(self.turn(now));
+                wait = wait.min(wake.saturating_sub(now));
+            }
+            self.driver.exchange_beside(&[PollFd::new(&self.sockets, PollFlags::IN)], wait);
+        }
+    }
+
+    fn turn(&mut self, now: Duration) -> Duration {
+        self.steward.turn(&mut self.driver.engine, now, |id, mail: &mut Mail| {
+            let number = self.numbers[&id];
+            let caller = self.callers.get_mut(&number).expect("a worker is dismissed when its pipe closes");
+            let left = caller.pipe.send(mail);
+            if std::mem::replace(&mut caller.is_blocked, left > 0) != (left > 0) {
+                let flags = if left > 0 { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+                // If that fails, the rest is written in a later turn.
+                let _ = epoll::modify(&self.sockets, &caller.pipe.socket, EventData::new_u64(number), flags);
+            }
+            left
+        })
+    }
+
+    /// Reads each pipe that has something, once, so that no worker can keep the others waiting.
+    fn receive(&mut self, events: &mut Vec<Event>) -> io::Result<()> {
+        events.clear();
+        match epoll::wait(&self.sockets, rustix::buffer::spare_capacity(events), Some(&Timespec::default())) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        for number in events.iter().map(|event| event.data.u64()) {
+            let Some(Caller { pipe, id, .. }) = self.callers.get_mut(&number) else {
+                self.accept();
+                continue;
+            };
+            let received = pipe.receive(|arrival| match (arrival, *id) {
+                // The clock is read after the message has come, so no date in it lies ahead.
+                (Arrival::Message(message), Some(id)) => {
+                    self.steward.take(&mut self.driver.engine, self.driver.clock.now(), id, message)
+                }
+                _ => {
+                    self.numbers.insert(*id.insert(self.steward.admit()), number);
+                    Ok(())
+                }
+            });
+            if received.is_err() {
+                id.inspect(|&id| self.steward.dismiss(id)).and_then(|id| self.numbers.remove(&id));
+                self.callers.remove(&number);
+            }
+        }
+        if self.callers.len() > self.numbers.len() {
+            self.callers
+                .retain(|_, caller| caller.id.is_some() || caller.accepted.elapsed() < HANDSHAKE_LIMIT);
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self) {
+        let pipes_max = getrlimit(Resource::Nofile)
+            .current
+            .map_or(PIPES_MAX, |it| PIPES_MAX.min(it / DESCRIPTORS_ONE_IN));
+        for _ in 0..PIPES_MAX {
+            let Ok(pipe) = Pipe::accept(self.listener, self.door) else { return };
+            self.last_number += 1;
+            let data = EventData::new_u64(self.last_number);
+            if (self.callers.len() as u64) < pipes_max
+                && epoll::add(&self.sockets, &pipe.socket, data, EventFlags::IN).is_ok()
+            {
+                let caller = Caller { pipe, accepted: Instant::now(), id: None, is_blocked: false };
+                self.callers.insert(self.last_number, caller);
+            }
+        }
+    }
+}
