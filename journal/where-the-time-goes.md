@@ -52,7 +52,29 @@ Two shorter runs on 128 million records logged the parts of a trip and of a cut.
 **So the machines mostly wait, and the cure is in how they coordinate:** several cuts at once, few trios, locks that go round a slow primary, and no change of map for a member that holds nobody up.
 The slowest four machines make 3% of the moves, so the slowest 1% cannot come within 200 ms until those have less to do. That is a reason for one engine on each machine, and for fewer bytes.
 
+## Few trios, two lock words, columns and overlapping cuts
+
+Each of these answers a wait that only many slow machines cause, so one machine cannot show what they gain. The question was what each gains by itself on 64 machines, and what is waited for then.
+
+This draw lost 15 to 18% of its time, and one machine 67%. Each row is one run of 15 s on 128 million records, with a window of 2,048, and none had a violation. The raw files were lost, and these figures were noted from them.
+
+| Build | M moves/s | Move p50 / p99, ms | Queue, lock, post, commit | Cores | Bytes a move |
+| --- | --: | --- | --- | --: | --: |
+| `66a5396a` | 3.52 | 191 / 768 | 11, 20, 42, 134 | 174 | 907 |
+| `89b1b640`: few trios, two words and columns | 3.19 | 188 / 1,200 | 93, 40, 46, 59 | 152 | 915 |
+| With overlapping cuts and pushed acknowledgements | **4.40** | 132 / 499 | 28, 28, 42, 55 | 196 | 1,004 |
+| With the first stewards | 1.92 | 417 / 839 | **326**, 27, 33, 45 | 120 | 861 |
+| `bounded`, without stewards | 2.20 | 292 / 814 | 56, 51, 38, 172 | | |
+
+- Few trios more than halved the commit, but the rate fell, because the wait moved into the writers' queues. Overlapping cuts, which closed in 26 ms, took most of that away.
+- A steward had been given one writer's share of the cluster's load, although it carries that of eight. One machine had not shown that.
+- Under `bounded` the sequencer's thread still took 0.87 of a core, and 31 ms to draft a cut.
+- A read took 8 ms in its queue, 34 for its first trip and 11 for later ones. A bare datagram took 6.7 ms, and 86 ms for the slowest 1%.
+- `louvain` of 125 million vertices and 625 million edges took 102 s: 26 to deal out, 28 and 22 for the first two levels, 9 for the pass again, and 16 to connect.
+
+**So two thirds of a move's wait now come before its commit.**
+
 ## The next questions
 
-Few trios, locks of two words, columns, overlapping cuts with pushed acknowledgements, and one engine for a machine have been written. Each answers a wait that only many slow machines cause, so one machine cannot show what they gain.
-What does each gain by itself on 64 machines, in turn with the code before them, and what is waited for then?
+Stewards now have their workers' shares, and the client, the relay, the sequencer and `louvain` have been changed for the waits above. On one machine the cores are full, so waits and the slowest machines do not show.
+Do stewards gain on 64 machines, with which window, and what is waited for then, under `moves`, `bounded`, large calls and `louvain`?
