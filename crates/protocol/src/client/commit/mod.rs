@@ -85,8 +85,9 @@ pub struct Writer {
     incarnations: [Option<Incarnation>; 2],
     /// The epoch in which it last joined.
     epoch: Epoch,
-    /// When that was.
+    /// When that was, and how many members its map has.
     joined: Time,
+    members: usize,
     stale: Stale,
     /// The RPC that is under way, when it was sent, and the metadata that it named.
     joining: Option<(u32, Time, ClientMetadata)>,

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const UNDER_WAY_PER_WAITING_MAX: usize = 4;
 /// But they go on at least so often in the time of a commit, unless that would be more often than this.
 pub const GATHERINGS_PER_COMMIT: u32 = 6;
+/// Twice as often, if they are so many for each member that the messages cost little beside them.
+pub const PLENTY_PER_MEMBER: usize = 4;
 pub const GATHERING_MIN: Duration = Duration::from_millis(2);
 
 /// The next wave waits for the last, unless it would be over this many times as large.
@@ -31,8 +33,10 @@ pub const RESERVED_FOR_MAX: Duration = Duration::from_millis(250);
 pub const RESERVATIONS_MAX: usize = 1 << 16;
 pub const RESERVED_WORDS_MAX: usize = 1 << 20;
 /// When so many more of them have gone unused than not, none is taken for so many of their lifetimes.
-pub const WASTE_MAX: usize = 8;
+pub const WASTE_MAX: isize = 8;
 pub const RESTS_AFTER_WASTE: u32 = 16;
+/// Those that were used count against that for about so many waves.
+pub const CREDIT_MEMORY: isize = 32;
 
 /// The load that a writer may have under way at first, and at most.
 pub const FIRST_WINDOW_BYTES: usize = 4 << 20;

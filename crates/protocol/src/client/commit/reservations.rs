@@ -3,7 +3,7 @@
 //! A *reservation* is only a hint. It is dropped whenever it does not suit, and the update then takes its lock as usual.
 
 use super::holds::{HoldIndex, Holds};
-use super::policy::{RESERVATIONS_MAX, RESERVED_WORDS_MAX, RESTS_AFTER_WASTE, WASTE_MAX};
+use super::policy::{CREDIT_MEMORY, RESERVATIONS_MAX, RESERVED_WORDS_MAX, RESTS_AFTER_WASTE, WASTE_MAX};
 use crate::Time;
 use crate::client::context::Shared;
 use crate::model::ids::WaveNumber;
@@ -39,8 +39,8 @@ pub struct Reservations {
     /// Oldest first, and the holds of them all.
     sent: VecDeque<Sent>,
     holds: VecDeque<HoldIndex>,
-    /// By how many the unused ones have lately outnumbered the others.
-    waste: usize,
+    /// By how many the used ones have lately outnumbered the others.
+    credit: isize,
     /// None is taken before this.
     resting_until: Time,
 }
@@ -95,8 +95,10 @@ impl Reservations {
                 .drain(..sent.count)
                 .filter(|&index| holds.end_reservation(index, sent.wave))
                 .count();
-            self.waste = (self.waste + unused).saturating_sub(sent.count - unused).min(WASTE_MAX);
-            if self.waste == WASTE_MAX {
+            // One slow round of reads leaves whole waves unused, and says nothing of the caller.
+            let kept = self.credit - self.credit.max(0) / CREDIT_MEMORY;
+            self.credit = (kept + sent.count as isize - 2 * unused as isize).max(-WASTE_MAX);
+            if self.credit == -WASTE_MAX {
                 self.resting_until = shared.now + RESTS_AFTER_WASTE * sent.lifetime;
             }
         }

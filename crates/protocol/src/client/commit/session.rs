@@ -115,6 +115,7 @@ impl Writer {
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         self.queues.forwarded_max = forwarded_max(writer_id);
         (self.last_batch, self.courier) = (BatchNumber(0), Courier::new(&metadata.map, writer_id));
+        self.members = metadata.map.members.len();
         self.unsettled.clear();
         self.just_joined = true;
         (self.next_join, self.joining_since) = (Time::ZERO, None);

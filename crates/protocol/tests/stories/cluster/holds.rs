@@ -242,6 +242,22 @@ fn a_client_that_leaves_its_reservations_unused_seldom_holds_the_lock() {
     assert!((1..250).contains(&times), "{times}");
 }
 
+#[test]
+fn one_round_of_reservations_that_go_unused_does_not_stop_them() {
+    let mut story = story_of(5, RECORDS);
+    for _ in 0..30 {
+        story.read_to_update();
+        story.time_an_addition();
+    }
+    for place in (0..20).map(|id| story.table.place(id)) {
+        story.rig.client.reserve(place, Lines::all(place));
+    }
+    story.plain_word();
+    story.rig.run(50);
+    story.read_to_update();
+    assert_ne!(story.lock_word(story.id), Lock::FREE);
+}
+
 /// It is evicted while it stands still, and has no way to know.
 #[test]
 fn a_reserved_lock_that_has_been_taken_over_decides_nothing() {
