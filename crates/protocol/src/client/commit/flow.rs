@@ -1,7 +1,8 @@
 //! When updates go on: from waiting to locking, and from there into a batch.
 //!
-//! A wave or a batch costs the same messages however small it is. So updates gather while a wave is on its usual trip, and a
-//! few wait for company while many are under way. Both make batches grow with the load, and neither waits for a straggler.
+//! An update gets its holds at once, since that sends nothing. A wave or a batch costs the same messages however small it is. So
+//! holds and decisions gather while a wave is on its usual trip, and a few wait for company while many updates are under way.
+//! Both make batches grow with the load, and neither waits for a straggler.
 
 use super::Writer;
 use super::batch::Batch;
@@ -43,11 +44,14 @@ impl Writer {
     }
 
     /// No lock is taken while there is no room for a batch that would free it.
-    pub(super) fn may_take_locks(&self) -> bool {
+    fn may_take_locks(&self) -> bool {
         self.has_place_for_a_batch()
             && !(self.was_ruling_full && self.locking.news > 0)
             && self.locking.waves.has_room()
-            && self.is_window_open()
+    }
+
+    fn may_make_holds(&self) -> bool {
+        self.may_take_locks() && self.is_window_open()
     }
 
     /// With anything else under way, it hears of that anyway.
@@ -79,15 +83,15 @@ impl Writer {
             && self.have_gathered(shared, updates, self.last_decided, 1)
     }
 
-    pub(super) fn is_admission_due(&self, shared: &mut Shared) -> bool {
-        !self.queues.waiting.is_empty()
+    pub(super) fn is_admission_due(&self) -> bool {
+        !self.queues.waiting.is_empty() && self.may_make_holds()
+    }
+
+    pub(super) fn is_wave_due(&self, shared: &mut Shared) -> bool {
+        let holds = self.locking.holds.unsent.len();
+        holds > 0
             && self.may_take_locks()
-            && self.have_gathered(
-                shared,
-                self.queues.waiting.updates(),
-                self.last_admitted,
-                WAITING_PER_LOCKING_MAX,
-            )
+            && self.have_gathered(shared, holds, self.last_wave, WAITING_PER_LOCKING_MAX)
     }
 
     /// Makes the holds for the reservations that are due, and returns whether there were any.
@@ -100,11 +104,11 @@ impl Writer {
             let is_closed = view.has_closed_shards && view.map().is_closed(place.shard());
             !is_closed && !self.queues.hot.has(place) && view.unusable(std::iter::once(place)).is_none()
         };
-        self.may_take_locks()
+        self.may_make_holds()
             && self.reservations.take_due(&mut self.locking.holds, wave, (now, lifetime), suits)
     }
 
-    /// Has a batch's worth of the waiting updates take their locks, or sets them aside for the combiner.
+    /// Gives a batch's worth of the waiting updates their holds, or sets them aside for the combiner.
     pub(super) fn admit(&mut self, now: Time, sender: &Sender) {
         let updates = self.updates();
         let (queues, map) = (&mut self.queues, sender.view.map());
@@ -116,8 +120,7 @@ impl Writer {
         let [writers, sharers] = [pulse.writers, pulse.sharers]
             .map(|count| if count > 0 { count } else { sender.session.writer_id.index() });
         self.window.share_bytes = share_bytes(map.active().count(), sharers);
-        self.steps_begun.extend((!queues.waiting.is_empty()).then_some(CommitStep::Lock));
-        self.last_admitted = now;
+        let has_any = !queues.waiting.is_empty();
         // A large cluster sets its slow members aside, and its combiner has too many machines to call to be a short cut.
         let all_are_hot = !sender.view.is_large
             && (queues.hot.are_all(now, updates) || queues.is_late_backlog(now, writers));
@@ -145,5 +148,8 @@ impl Writer {
             }
             cold.into_iter().for_each(|cold| self.locking.admit(now, queues.boxes.close_gaps(cold)));
         }
+        // Otherwise the step begins with the wave.
+        self.steps_begun
+            .extend((has_any && self.locking.holds.unsent.is_empty()).then_some(CommitStep::Lock));
     }
 }

@@ -32,7 +32,7 @@ pub enum State {
     /// This place in the list is free.
     #[default]
     Vacant,
-    /// It is for the wave that is about to leave.
+    /// It is for the next wave.
     Unsent,
     Asked,
     Won,

@@ -45,7 +45,7 @@ impl Locking {
         self.waves.oldest_sent().into_iter().chain(self.releases.oldest_sent()).min()
     }
 
-    /// Gives each update a hold for each lock that it needs. [`send_wave`](Self::send_wave) must follow in the same turn.
+    /// Gives each update a hold for each lock that it needs. The new ones wait for [`send_wave`](Self::send_wave).
     #[inline]
     pub fn admit(&mut self, now: Time, mut column: Boxed) {
         let Column { terms, form, places, holds: indexes, .. } = &mut *column;
@@ -71,8 +71,9 @@ impl Locking {
         self.updates.push_back(column);
     }
 
-    pub fn send_wave(&mut self, shared: &mut Shared, sender: &mut Sender, assured_until: Time) {
-        self.waves.send(shared, sender, &mut self.holds, assured_until, std::mem::take(&mut self.has_losers));
+    /// Returns how many users its holds have.
+    pub fn send_wave(&mut self, shared: &mut Shared, sender: &mut Sender, assured_until: Time) -> usize {
+        self.waves.send(shared, sender, &mut self.holds, assured_until, std::mem::take(&mut self.has_losers))
     }
 
     /// Drops the updates that are not to be kept. They have sent nothing but CASes.

@@ -100,8 +100,8 @@ pub struct Writer {
     queues: Queues,
     locking: Locking,
     pub reservations: Reservations,
-    /// When updates last began to take their locks, and when some were last decided.
-    last_admitted: Time,
+    /// When a wave last left, and when some updates were last decided.
+    last_wave: Time,
     last_decided: Time,
     /// Whether the last batch left updates over because its ruling had no more room.
     was_ruling_full: bool,
@@ -290,22 +290,22 @@ impl Writer {
     }
 
     fn advance_updates(&mut self, shared: &mut Shared, sender: &mut Sender, lateness: &mut Lateness) {
-        // The updates that have their answers go first, or they would wait for the next wave too.
-        if self.locking.news > 0 && self.is_batch_due(shared) {
-            self.form_batch(shared, sender, lateness);
-        }
         self.queues.end_rests(shared);
-        // Where a wave leaves in any case, the waiting updates go with it.
-        if self.reserve(shared.now, sender) || self.is_admission_due(shared) {
+        if self.is_admission_due() {
             self.admit(shared.now, sender);
-            // What is given back goes before the CASes that may want it.
-            self.locking.tidy_up(shared, sender, &self.stale, &mut self.queues.hot);
-            self.locking.send_wave(shared, sender, lateness.until);
         }
+        // The updates that have their answers go first, or they would wait for the next wave too.
         if self.is_batch_due(shared) {
             self.form_batch(shared, sender, lateness);
         }
-        if self.is_admission_due(shared) || self.is_batch_due(shared) {
+        if self.reserve(shared.now, sender) || self.is_wave_due(shared) {
+            self.last_wave = shared.now;
+            // What is given back goes before the CASes that may want it.
+            self.locking.tidy_up(shared, sender, &self.stale, &mut self.queues.hot);
+            let users = self.locking.send_wave(shared, sender, lateness.until);
+            self.steps_begun.extend((users > 0).then_some(CommitStep::Lock));
+        }
+        if self.is_admission_due() || self.is_batch_due(shared) {
             shared.wake = shared.now;
         }
         self.queues.ask_to_be_woken(shared);

@@ -77,7 +77,7 @@ impl Waves {
         self.under_way.iter().any(|wave| wave.serial == serial)
     }
 
-    /// Asks for the unsent holds. `has_losers` says whether some are for updates that have missed a lock before.
+    /// Asks for the unsent holds, and returns how many users they have. `has_losers` says whether some are for updates that have missed a lock before.
     pub fn send(
         &mut self,
         shared: &mut Shared,
@@ -85,10 +85,7 @@ impl Waves {
         holds: &mut Holds,
         assured_until: Time,
         has_losers: bool,
-    ) {
-        if holds.unsent.is_empty() {
-            return;
-        }
+    ) -> usize {
         self.last = self.last.next();
         let (mut wave, view) = (self.spare.pop().unwrap_or_default(), sender.view);
         (wave.number, wave.serial, wave.sent) = (self.last, shared.serials.take(purpose::BATCH), shared.now);
@@ -109,6 +106,7 @@ impl Waves {
             self.awaited = Some(Awaited { number: wave.number, users, late_at });
         }
         self.under_way.push(wave);
+        users
     }
 
     pub fn repeat(&self, sender: &mut Sender, serial: u32, number: usize) {
