@@ -18,6 +18,8 @@ use crate::tally::{Count, Tally, Violation};
 use crate::tickets;
 
 const CHUNK_RECORDS: u64 = 16_384;
+/// A load has nothing in flight between two calls, so each should be many times as long as what it keeps in flight.
+const LOAD_CHUNK_RECORDS: u64 = 8 * CHUNK_RECORDS;
 
 /// Sums that come to zero over the whole run if the store did what it said.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -47,8 +49,8 @@ impl Books {
     }
 }
 
-fn chunks(ids: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    ids.clone().step_by(CHUNK_RECORDS as usize).map(move |first| first..ids.end.min(first + CHUNK_RECORDS))
+fn chunks(ids: Range<u64>, records: u64) -> impl Iterator<Item = Range<u64>> {
+    ids.clone().step_by(records as usize).map(move |first| first..ids.end.min(first + records))
 }
 
 /// Loads this part's share of the table, and opens its books.
@@ -57,7 +59,7 @@ pub fn load(part: &Part, table: &Table, parts: &[usize]) -> Result<Books> {
     let fingerprints = part.in_parallel(parts, |client, ids| {
         let mut fingerprint = Word::default();
         let mut words = Vec::new();
-        for chunk in chunks(ids) {
+        for chunk in chunks(ids, LOAD_CHUNK_RECORDS) {
             words.clear();
             for id in chunk.clone() {
                 let record = dataset.first_state(id);
@@ -109,7 +111,7 @@ pub fn inspect(
     let has_accounts = part.settings.workload == Workload::Contended;
     let shares = part.in_parallel(parts, |client, ids| {
         let (mut books, mut tally) = (Books::default(), Tally::default());
-        for chunk in chunks(ids) {
+        for chunk in chunks(ids, CHUNK_RECORDS) {
             let records = part.retry(|| client.read_set(chunk.clone().map(|id| table.record(id))))?;
             for (index, id) in chunk.enumerate() {
                 let record = Record(records.words(index).try_into()?);

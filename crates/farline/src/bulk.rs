@@ -3,16 +3,20 @@
 use crate::overwriting::Overwriting;
 use crate::rpc::Rpc;
 use crate::{Client, Deadline, Error, Fields, Handover, OtherSteps, Result, Table};
+use farline_protocol::Time;
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// About how much one update of a load carries.
 const LOAD_STEP_BYTES: usize = 128 << 10;
-/// Commits take longer in a larger cluster, so within these bounds a load has so much in flight for each member. Twice the
-/// most made the slowest of 64 machines late (journal/two-billion.md).
-const LOAD_BYTES_PER_MEMBER: usize = 16 << 10;
-const LOAD_BYTES_MAX: usize = 1 << 20;
+/// Commits take longer in a larger cluster, so within these bounds a load may have so much in flight for each member.
+const LOAD_BYTES_PER_MEMBER: usize = 32 << 10;
+const LOAD_BYTES_MAX: usize = 2 << 20;
 const LOADS_IN_FLIGHT_MIN: usize = 8;
+/// It has one more in flight after each that took less than this, and one fewer after any other. What all loads have in flight
+/// ends up queued before the slowest machine, which must not be made late by that (journal/loading.md).
+const LOAD_WAIT_MAX: Duration = Duration::from_millis(400);
 
 /// An update of a load that is in flight.
 struct Sent<'a> {
@@ -22,6 +26,7 @@ struct Sent<'a> {
     ids: Vec<u64>,
     /// To send it again does not put this off.
     deadline: Deadline,
+    began: Time,
 }
 
 impl Client {
@@ -130,11 +135,11 @@ impl Client {
         let most_bytes = (self.description().map.members.len() * LOAD_BYTES_PER_MEMBER).min(LOAD_BYTES_MAX);
         let step_bytes = step_records * (size_of::<u64>() + fields.table().record_bytes());
         let most_in_flight = (most_bytes / step_bytes).max(LOADS_IN_FLIGHT_MIN);
-        let mut records = records.peekable();
+        let (mut records, mut allowed) = (records.peekable(), LOADS_IN_FLIGHT_MIN);
         let (mut in_flight, mut failure) = (VecDeque::<Sent>::new(), None);
         let mut others = OtherSteps::default();
         loop {
-            while failure.is_none() && in_flight.len() < most_in_flight && records.peek().is_some() {
+            while failure.is_none() && in_flight.len() < allowed && records.peek().is_some() {
                 // Updates in flight together take effect in any order, so none may have an id of another.
                 let mut ids = Vec::new();
                 if may_repeat {
@@ -147,14 +152,17 @@ impl Client {
                 }
                 let (token, rows) =
                     (self.awaited_token(), Vec::from_iter(records.by_ref().take(step_records)));
-                let deadline = self.call_deadline();
+                let (deadline, began) = (self.call_deadline(), self.connection.now());
                 match self.start_filled(token, handover, step.fill(rows.iter().copied())) {
-                    Ok(()) => in_flight.push_back(Sent { token, rows, ids, deadline }),
+                    Ok(()) => in_flight.push_back(Sent { token, rows, ids, deadline, began }),
                     Err(error) => (failure, others.some_did_not) = (Some(error), true),
                 }
             }
             let Some(mut sent) = in_flight.pop_front() else { break };
             let mut result = self.await_update(sent.token).map(drop);
+            let was_quick = self.connection.now() < sent.began + LOAD_WAIT_MAX;
+            allowed =
+                if was_quick { allowed + 1 } else { allowed - 1 }.clamp(LOADS_IN_FLIGHT_MIN, most_in_flight);
             if matches!(result, Err(Error::Paused)) && failure.is_none() {
                 result = self.send_again(&mut sent, handover, &mut step);
                 if result.is_ok() {

@@ -2,6 +2,7 @@
 
 use super::column::{self, Boxed, Column, Fate, Row};
 use super::petitioning::Petitioning;
+use super::policy::BULK_UPDATE_BYTES;
 use super::queue::Queue;
 use super::queues::Queues;
 use super::request::{Kind, Sender};
@@ -133,6 +134,8 @@ impl Batch {
             also_told: self.petitioning.local,
         };
         self.delivery.posts.encode(map, sender.session.incarnation, self.number, changes, enclosures);
+        self.delivery.is_bulk =
+            self.load_bytes >= BULK_UPDATE_BYTES * self.updates().max(1) && self.forwarding.is_empty();
         self.delivery.begin(shared.now);
         if self.least_ground < CutNumber::END {
             self.vouchers.extend(map.witnesses().iter().map(|&member| Voucher {

@@ -47,6 +47,8 @@ pub const LONG_QUEUE: Duration = Duration::from_millis(400);
 pub const MODEST_WINDOW_BYTES: usize = 256 << 10;
 /// Lost work shrinks it to this.
 pub const LEAST_WINDOW_BYTES: usize = 32 << 10;
+/// A batch whose updates have so much load each is taken for part of a load of a table.
+pub const BULK_UPDATE_BYTES: usize = 128 << 10;
 /// So many batches fill a window, which lets one take its locks while the others are posted and cut.
 pub const BATCHES_PER_WINDOW: usize = 4;
 

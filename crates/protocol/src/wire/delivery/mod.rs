@@ -50,6 +50,8 @@ struct Partner {
 #[derive(Debug, Default)]
 pub struct Delivery {
     pub posts: Posts,
+    /// Whether it is part of a load. Its posts are then late because the links are full, and copies would only fill them further.
+    pub is_bulk: bool,
     began: Time,
     /// By rising member.
     list: Vec<Post>,
@@ -145,10 +147,12 @@ impl Delivery {
         let is_broken = |post: &&Post| matches!(post.state, State::Broken(_));
         let broken =
             if self.has_unsent { &self.list[..] } else { &[] }.iter().filter(is_broken).map(|post| post.to);
-        let suspects = Vec::from_iter(courier.suspects(now).chain(broken).filter_map(|it| self.position(it)));
+        let suspects = courier.suspects(now).filter(|_| !self.is_bulk);
+        let suspects = Vec::from_iter(suspects.chain(broken).filter_map(|it| self.position(it)));
         self.copy(courier, partners, suspects);
         let is_awaited = |post: &Post| post.state != State::Confirmed && !post.is_copied;
         if self.copy_at.is_none()
+            && !self.is_bulk
             && self.unconfirmed <= courier.late_max.min(self.list.len() - 1)
             && self.list.iter().filter(|it| is_awaited(it)).count()
                 <= self.list.len().div_ceil(STRAGGLERS_ONE_IN)
