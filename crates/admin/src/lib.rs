@@ -51,7 +51,9 @@ pub use checksum::verify_perhaps_old;
 #[cfg(feature = "local")]
 pub use disks::{DiskVerification, VerifiedDisk, verify_disks, verify_disks_alone};
 pub use etcd::{active_nodes, await_handover, is_draining, nodes_known_here};
-pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
+pub use farline_protocol::model::activity::{
+    Activity, BusyRecord, ClientTotals, Eviction, TableTotals, Totals, Waits,
+};
 pub use farline_protocol::model::damaged::is_copy as is_damaged_copy;
 pub use farline_protocol::model::durability::{Durability, TroubledDisk};
 pub use jobs::Progress;

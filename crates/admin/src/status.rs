@@ -6,6 +6,7 @@ use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_config::{ClusterName, EtcdHealth};
 use farline_protocol::map::{COPIES, Cause, Configuration, Map, Member};
+use farline_protocol::model::activity::Lag;
 use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::model::job::Saved;
 use farline_protocol::timing::SILENCE_LIMIT;
@@ -25,6 +26,8 @@ const TRAILING_WAIT: Duration = Duration::from_millis(300);
 const ACTIVE_WAIT: Duration = Duration::from_millis(1700);
 /// How often the client's other operations move while the configuration store is read.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Fewer packets that were sent again may be chance.
+const RESENT_MIN: u64 = 10;
 
 /// The state of a cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -70,6 +73,13 @@ pub struct NodeStatus {
     pub cuts_behind: u64,
     /// How long it takes to respond to the sequencer.
     pub response_ms: f64,
+    /// The mean time in this epoch from the sequencer's sending it a cut to hearing that it has applied that.
+    pub lag_ms: Option<f64>,
+    /// A time within which 99% of those were. It is up to twice the 99th percentile.
+    pub lag_p99_ms: Option<f64>,
+    /// The share of the packets from its machine, or else of those to it, that were sent again in the last five seconds,
+    /// whichever is larger. It is zero if there were fewer than ten such.
+    pub resent_share: f64,
     /// Whether it answered. A new process at its address does not count.
     pub answering: bool,
     /// Whether it is handing its shards over, in order to leave.
@@ -326,6 +336,13 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
             node.response_ms = 1e3 * observation.response_seconds;
         }
     }
+    for Lag { address, cuts, .. } in nodes[0].activity.lags.clone() {
+        if let Some(node) = nodes.iter_mut().find(|node| node.address == address) {
+            [node.lag_ms, node.lag_p99_ms] =
+                [cuts.mean_seconds(), cuts.p99_below_seconds()].map(|it| it.map(|seconds| 1e3 * seconds));
+        }
+    }
+    note_resent_shares(&mut nodes);
     let asking_etcd =
         asking_etcd.transpose().map_err(|error| Error::Failed(format!("cannot ask etcd: {error}")))?;
     while asking_etcd.as_ref().is_some_and(|it| !it.is_finished())
@@ -357,6 +374,24 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
     })
 }
 
+fn note_resent_shares(nodes: &mut [NodeStatus]) {
+    // The nodes of one machine all report the same packets.
+    let by_machine = BTreeMap::from_iter(
+        nodes.iter().filter(|it| it.answering).map(|it| (it.address.ip(), &it.activity.packets.recent)),
+    );
+    let mut resent_to = BTreeMap::<_, u64>::new();
+    for &(peer, count) in by_machine.values().flat_map(|it| &it.resent_to) {
+        *resent_to.entry(peer).or_default() += count;
+    }
+    let share = |resent: u64, all: u64| {
+        if resent < RESENT_MIN { 0.0 } else { resent as f64 / all.max(resent) as f64 }
+    };
+    for node in nodes.iter_mut().filter(|it| it.answering) {
+        let (own, to_it) = (&node.activity.packets.recent, resent_to.get(&node.address.ip()));
+        node.resent_share = share(own.resent, own.sent).max(share(*to_it.unwrap_or(&0), own.received));
+    }
+}
+
 /// A replica that trails needs the log which the shard's holders keep, so it counts only if they all answer too.
 fn short_shards(map: &Map, answers: impl Fn(MemberIndex) -> bool) -> usize {
     let is_short = |&shard: &ShardId| {
@@ -375,6 +410,9 @@ fn node_status(member: &Member, cause: Option<Cause>, shards: usize, report: Opt
         cause: cause.map(Cause::name),
         cuts_behind: 0,
         response_ms: 0.0,
+        lag_ms: None,
+        lag_p99_ms: None,
+        resent_share: 0.0,
         answering,
         draining: member.draining,
         shards,

@@ -8,6 +8,7 @@ use crate::directions::Guide;
 use crate::lookout::Lookout;
 use crate::map_note::MapNote;
 use crate::metrics::Metrics;
+use crate::packets::PacketCounter;
 use crate::prefaulter::Prefaulter;
 use crate::redo::RedoLog;
 use crate::termination::Termination;
@@ -186,6 +187,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         config_client: ConfigClient::start(cluster.clone(), continuity, waker)?,
         cluster,
         prefaulter: Prefaulter::start()?,
+        packets: if address.ip().is_loopback() { PacketCounter::default() } else { PacketCounter::start()? },
         checkpoint_store,
         redo_log,
         endpoint,
@@ -235,6 +237,7 @@ struct Host {
     memory: Memory,
     guide: Guide,
     prefaulter: Prefaulter,
+    packets: PacketCounter,
     checkpoint_store: CheckpointStore,
     redo_log: Option<RedoLog>,
     metrics: Option<Metrics>,
@@ -379,6 +382,7 @@ impl Host {
     fn report(&mut self) -> Report {
         let agent = self.agent.counters();
         let mut activity = Box::new(self.node.activity());
+        activity.packets = self.packets.latest();
         // A cluster that serves can do without the configuration store, so its failure matters only beside another.
         if let Some(failure) = self.config_client.failure() {
             match activity.store_trouble.as_mut().or(activity.stall.as_mut()) {

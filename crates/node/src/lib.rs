@@ -14,6 +14,7 @@ mod log_queue;
 mod lookout;
 mod map_note;
 mod metrics;
+mod packets;
 mod predecessor;
 mod prefaulter;
 mod redo;

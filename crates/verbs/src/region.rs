@@ -47,7 +47,13 @@ pub struct Region {
     /// What it has been [extended](Self::extend) by. Each is twice as large as the one before.
     later: Box<[OnceLock<Mapping>; LATER_MAPPINGS_MAX]>,
     bytes: AtomicU64,
+    lines_read: Counter,
 }
+
+/// It has a cache line to itself, since every access reads the rest of the region's fields.
+#[derive(Debug, Default)]
+#[repr(align(64))]
+struct Counter(AtomicU64);
 
 /// A part of a region that has consecutive addresses.
 #[derive(Debug)]
@@ -111,6 +117,16 @@ impl Region {
         Mapping::reserve(0, bytes, Advice::NoHugePage).map(Region::of)
     }
 
+    /// Counts lines that an agent has fetched from it, for operators.
+    pub fn count_lines_read(&self, lines: u64) {
+        self.lines_read.0.fetch_add(lines, Relaxed);
+    }
+
+    /// How many there have been.
+    pub fn lines_read(&self) -> u64 {
+        self.lines_read.0.load(Relaxed)
+    }
+
     /// Whether there are addresses for so large a region now. This never [waits](shortage) for them.
     pub fn would_fit(bytes: u64) -> bool {
         map_anonymous(bytes).is_ok()
@@ -124,7 +140,8 @@ impl Region {
     }
 
     fn of(first: Mapping) -> Region {
-        Region { bytes: first.end().into(), first, later: Box::new([const { OnceLock::new() }; _]) }
+        let later = Box::new([const { OnceLock::new() }; _]);
+        Region { bytes: first.end().into(), first, later, lines_read: Counter::default() }
     }
 
     /// Makes a [`sparse`](Self::sparse) region at least so large, while it is in use. Nothing moves: it gains mappings,

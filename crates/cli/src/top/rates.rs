@@ -1,13 +1,19 @@
 //! What happened between two polls of a cluster.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use farline::{StageMeans, StageTimes};
-use farline_admin::{Activity, BusyRecord, CheckpointStatus, Eviction, NodeStatus, Status, Totals, Waits};
+use farline_admin::{
+    Activity, BusyRecord, CheckpointStatus, ClientTotals, Eviction, NodeStatus, Status, TableTotals, Totals,
+    Waits,
+};
 use serde::Serialize;
 
 const LISTED_MAX: usize = 10;
+/// A healthy network sends fewer of its packets again.
+const LOSSY_SHARE_MIN: f64 = 0.002;
 
 #[derive(Serialize)]
 pub struct Rates {
@@ -31,6 +37,11 @@ pub struct Rates {
     /// By reason, since the present members started.
     pub evictions: BTreeMap<&'static str, u64>,
     pub nodes: Vec<NodeRates>,
+    /// The machine with the largest share of packets that were sent again, if that is large.
+    pub lossy_machine: Option<String>,
+    /// These two have the busiest first.
+    pub clients: Vec<ClientRates>,
+    pub tables: Vec<TableRates>,
     pub hottest: Vec<BusyRecord>,
     pub most_contended: Vec<BusyRecord>,
 }
@@ -44,6 +55,9 @@ pub struct NodeRates {
     pub cause: Option<&'static str>,
     pub cuts_behind: u64,
     pub response_ms: f64,
+    pub lag_ms: Option<f64>,
+    pub lag_p99_ms: Option<f64>,
+    pub resent_share: f64,
     pub healthy: bool,
     pub shards: usize,
     pub table_bytes: u64,
@@ -53,6 +67,23 @@ pub struct NodeRates {
     pub wire_bytes_per_second: f64,
     pub lines_read_per_second: f64,
     pub slots_applied_per_second: f64,
+}
+
+#[derive(Serialize)]
+pub struct ClientRates {
+    pub writer: u64,
+    pub machine: Option<String>,
+    pub updates_per_second: f64,
+    pub reads_per_second: f64,
+    pub read_stages_ms: StageMeans,
+    pub update_stages_ms: StageMeans,
+}
+
+#[derive(Serialize)]
+pub struct TableRates {
+    pub table: String,
+    pub lines_read_per_second: f64,
+    pub changes_per_second: f64,
 }
 
 #[derive(Serialize)]
@@ -72,12 +103,41 @@ struct Span<'a> {
 impl Span<'_> {
     /// By the node's own clock, so a slow response from another does not bend it.
     fn rate(&self, count: impl Fn(&NodeStatus) -> f64) -> f64 {
-        let seconds = self.after.activity.uptime_seconds - self.before.activity.uptime_seconds;
-        if seconds > 0.0 { (count(self.after) - count(self.before)) / seconds } else { 0.0 }
+        self.per_second(count(self.after) - count(self.before))
     }
 
-    fn node_rates(&self) -> NodeRates {
+    fn per_second(&self, count: f64) -> f64 {
+        let seconds = self.after.activity.uptime_seconds - self.before.activity.uptime_seconds;
+        if seconds > 0.0 { count / seconds } else { 0.0 }
+    }
+
+    /// The cuts that a member has applied, if this is the sequencer.
+    fn lag_of(&self, member: SocketAddr) -> Option<Waits> {
+        let [before, after] = [self.before, self.after].map(|it| &it.activity);
+        let cuts = |it: &Activity| Some(it.lags.iter().find(|lag| lag.address == member)?.cuts.clone());
+        Some(cuts(after)?.since(&cuts(before).filter(|_| before.epoch == after.epoch).unwrap_or_default()))
+    }
+
+    fn client_rates(&self) -> Vec<ClientRates> {
+        let earlier = BTreeMap::from_iter(self.before.activity.clients.iter().map(|it| (it.writer, it)));
+        let rates = |after: &ClientTotals| {
+            let before = earlier.get(&after.writer);
+            let stages = after.stages - before.map(|it| it.stages).unwrap_or_default();
+            ClientRates {
+                writer: after.writer,
+                machine: after.machine.clone(),
+                updates_per_second: self.per_second(stages.updates()),
+                reads_per_second: self.per_second(stages.reads()),
+                read_stages_ms: stages.read_means(),
+                update_stages_ms: stages.update_means(),
+            }
+        };
+        self.after.activity.clients.iter().map(rates).collect()
+    }
+
+    fn node_rates(&self, sequencer: &Span) -> NodeRates {
         let node = self.after;
+        let lag = sequencer.lag_of(node.address).unwrap_or_default();
         let (state, healthy) = match &node.activity {
             _ if !node.answering => ("not answering", false),
             Activity { obstacle: Some(_), .. } => ("blocked", false),
@@ -95,6 +155,9 @@ impl Span<'_> {
             cause: node.cause,
             cuts_behind: node.cuts_behind,
             response_ms: node.response_ms,
+            lag_ms: lag.mean_seconds().map(|it| 1e3 * it),
+            lag_p99_ms: lag.p99_below_seconds().map(|it| 1e3 * it),
+            resent_share: node.resent_share,
             healthy: healthy && node.cause.is_none(),
             shards: node.shards,
             table_bytes: node.activity.table_bytes,
@@ -126,9 +189,14 @@ impl Rates {
         let stages = spans.iter().fold(StageTimes::default(), |sum, Span { before, after }| {
             sum + (after.activity.totals.stages - before.activity.totals.stages)
         });
-        let mut nodes: Vec<_> = spans.iter().map(Span::node_rates).collect();
+        let mut nodes: Vec<_> = spans.iter().map(|span| span.node_rates(&spans[0])).collect();
+        let lossiest = nodes.iter().max_by(|one, other| one.resent_share.total_cmp(&other.resent_share));
+        let lossy_machine =
+            lossiest.filter(|it| it.resent_share >= LOSSY_SHARE_MIN).map(|it| it.machine.clone());
+        let mut clients = Vec::from_iter(spans.iter().flat_map(Span::client_rates));
+        clients.sort_by_key(|it| Reverse(it.updates_per_second as u64));
         // Trouble comes first, since a large cluster does not fit on the screen.
-        nodes.sort_by_key(|node| node.healthy);
+        nodes.sort_by_key(|node| (node.healthy, Some(&node.machine) != lossy_machine.as_ref()));
         Rates {
             epoch: after.epoch,
             runs: Vec::new(),
@@ -148,10 +216,35 @@ impl Rates {
             update_stages_ms: stages.update_means(),
             evictions: Eviction::ALL.into_iter().enumerate().map(evictions).collect(),
             nodes,
+            lossy_machine,
+            clients,
+            tables: table_rates(&spans),
             hottest: busiest(activities().flat_map(|activity| &activity.hottest)),
             most_contended: busiest(activities().flat_map(|activity| &activity.most_contended)),
         }
     }
+}
+
+fn table_rates(spans: &[Span]) -> Vec<TableRates> {
+    let mut tables = BTreeMap::<_, [f64; 2]>::new();
+    for span in spans {
+        let earlier = BTreeMap::from_iter(span.before.activity.tables.iter().map(|it| (&it.table, it)));
+        for after in &span.after.activity.tables {
+            let counts = |it: &TableTotals| [it.lines_read, it.changes];
+            let before = earlier.get(&after.table).map_or([0; 2], |it| counts(it));
+            for (index, sum) in tables.entry(&after.table).or_default().iter_mut().enumerate() {
+                *sum += span.per_second(counts(after)[index].saturating_sub(before[index]) as f64);
+            }
+        }
+    }
+    let rates = |(table, [lines_read_per_second, changes_per_second]): (&String, [f64; 2])| TableRates {
+        table: table.clone(),
+        lines_read_per_second,
+        changes_per_second,
+    };
+    let mut tables = Vec::from_iter(tables.into_iter().filter(|it| it.1 != [0.0; 2]).map(rates));
+    tables.sort_by_key(|it| Reverse((it.lines_read_per_second + it.changes_per_second) as u64));
+    tables
 }
 
 fn sum(spans: &[Span], count: impl Fn(&Totals) -> f64) -> f64 {

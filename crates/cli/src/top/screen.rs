@@ -9,11 +9,13 @@ use ratatui::style::{Style, Stylize};
 use ratatui::text::Line;
 use ratatui::widgets::{Block, Borders, Paragraph, RenderDirection, Row, Sparkline, Table, Widget};
 
-use super::rates::{Durations, NodeRates, Rates};
+use super::rates::{ClientRates, Durations, NodeRates, Rates, TableRates};
 use crate::safety;
 
 const SUMMARY_LINES: u16 = 8;
-const TEXT_COLUMNS: u16 = 130;
+const TEXT_COLUMNS: u16 = 156;
+/// Of clients and of tables. The JSON has them all.
+const USERS_SHOWN_MAX: usize = 6;
 
 pub struct Screen<'a> {
     pub rates: &'a Rates,
@@ -26,8 +28,8 @@ pub struct Screen<'a> {
 
 pub fn as_text(rates: &Rates) -> String {
     let records = rates.hottest.len().max(rates.most_contended.len());
-    let area =
-        Rect::new(0, 0, TEXT_COLUMNS, summary_lines(rates) + (rates.nodes.len() + 2 + records + 2) as u16);
+    let lines = summary_lines(rates) + user_lines(rates) + (rates.nodes.len() + 2 + records + 2) as u16;
+    let area = Rect::new(0, 0, TEXT_COLUMNS, lines);
     let mut buffer = Buffer::empty(area);
     Screen { rates, history: None, trouble: None, first_node: 0 }.render(area, &mut buffer);
     let line = |cells: &[ratatui::buffer::Cell]| {
@@ -45,10 +47,16 @@ impl Widget for Screen<'_> {
         // On a terminal, the records keep some room however many nodes there are.
         let node_lines =
             if history.is_some() { node_lines.min(room - (room / 2).min(12)) } else { node_lines };
-        let [top, chart, nodes, records] = Layout::vertical([
+        let user_lines = if history.is_some() {
+            user_lines(rates).min(room.saturating_sub(node_lines) / 2)
+        } else {
+            user_lines(rates)
+        };
+        let [top, chart, nodes, users, records] = Layout::vertical([
             Length(summary_lines(rates)),
             Length(chart_lines),
             Length(node_lines),
+            Length(user_lines),
             Fill(1),
         ])
         .areas(area);
@@ -61,14 +69,34 @@ impl Widget for Screen<'_> {
             line.block(block).style(Style::new().cyan()).render(chart, buffer);
         }
         node_table(&rates.nodes[first_node..], area.width).render(nodes, buffer);
-        let [left, right] = Layout::horizontal([Fill(1), Fill(1)]).spacing(2).areas(records);
+        let halves = Layout::horizontal([Fill(1), Fill(1)]).spacing(2);
+        let [left, right] = halves.areas(users);
+        client_table(&rates.clients).render(left, buffer);
+        table_table(&rates.tables).render(right, buffer);
+        let [left, right] = halves.areas(records);
         record_table("hottest", "batches/s", &rates.hottest).render(left, buffer);
         record_table("most contended", "updates/s", &rates.most_contended).render(right, buffer);
     }
 }
 
 fn summary_lines(rates: &Rates) -> u16 {
-    SUMMARY_LINES + (safety::describe(&rates.checkpoint).len() + rates.runs.len()) as u16
+    SUMMARY_LINES
+        + (safety::describe(&rates.checkpoint).len() + rates.runs.len()) as u16
+        + u16::from(rates.lossy_machine.is_some())
+}
+
+fn user_lines(rates: &Rates) -> u16 {
+    rates.clients.len().max(rates.tables.len()).min(USERS_SHOWN_MAX) as u16 + 2
+}
+
+fn losses(rates: &Rates) -> Option<String> {
+    let machine = rates.lossy_machine.as_ref()?;
+    let mut percents = Vec::from_iter(rates.nodes.iter().map(|node| 100.0 * node.resent_share));
+    percents.sort_by(f64::total_cmp);
+    let (most, median) = (percents.last()?, percents[(percents.len() - 1) / 2]);
+    Some(format!(
+        "{machine} loses packets: {most:.2}% are sent again, against {median:.2}% for the median node"
+    ))
 }
 
 fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
@@ -111,6 +139,7 @@ fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
             format!("{conflicts}/s lock conflicts; evicted: {troubled} in trouble, {routine} routine"),
         ),
     ];
+    lines.extend(losses(rates).map(|text| line("network", text).red()));
     lines.extend(safety::describe(&rates.checkpoint).into_iter().map(|text| line("checkpoints: ", text)));
     lines.extend(rates.runs.iter().map(|it| line("run", format!("{}: {}", it.run, it.progress.with_age()))));
     Paragraph::new(lines)
@@ -133,7 +162,10 @@ fn node_table(nodes: &[NodeRates], width: u16) -> Table<'static> {
         let cells = [
             node.address.to_string(),
             node.state.clone(),
-            format!("{:.*}", usize::from(node.response_ms < 100.0), node.response_ms),
+            milliseconds(Some(node.response_ms)),
+            milliseconds(node.lag_ms),
+            milliseconds(node.lag_p99_ms),
+            format!("{:.2}%", 100.0 * node.resent_share),
             node.cause.map_or("-".into(), |_| short(node.cuts_behind as f64)),
             format!("{:.2}", node.cores),
             short(node.wire_bytes_per_second),
@@ -147,12 +179,12 @@ fn node_table(nodes: &[NodeRates], width: u16) -> Table<'static> {
         Row::new(cells).style(if node.healthy { Style::new() } else { Style::new().red() })
     };
     let names = [
-        "address", "state", "resp ms", "behind", "cores", "bytes/s", "lines/s", "slots/s", "memory",
-        "shards", "to fetch", "machine",
+        "address", "state", "resp ms", "lag ms", "99% ms", "resent", "behind", "cores", "bytes/s", "lines/s",
+        "slots/s", "memory", "shards", "to fetch", "machine",
     ];
     // A narrow terminal loses the last columns, so that the others stay whole.
     let mut used = 0;
-    let widths = [21, 17, 7, 6, 5, 7, 7, 7, 6, 6, 8, 7].into_iter().take_while(|column| {
+    let widths = [21, 17, 7, 6, 6, 6, 6, 5, 7, 7, 7, 6, 6, 8, 7].into_iter().take_while(|column| {
         used += column + 1;
         used <= width + 1
     });
@@ -160,6 +192,34 @@ fn node_table(nodes: &[NodeRates], width: u16) -> Table<'static> {
         .enumerate()
         .map(|(index, column)| if index + 1 == names.len() { Min(column) } else { Length(column) });
     Table::new(nodes.iter().map(row), widths).header(Row::new(names).bold()).block(titled("nodes"))
+}
+
+fn client_table(clients: &[ClientRates]) -> Table<'static> {
+    let row = |client: &ClientRates| {
+        let times = client.update_stages_ms.0.iter().map(|it| it.1);
+        Row::new([
+            short(client.updates_per_second),
+            short(client.reads_per_second),
+            milliseconds(times.reduce(|one, other| one + other)),
+            client.writer.to_string(),
+            client.machine.clone().unwrap_or("-".into()),
+        ])
+    };
+    let table = Table::new(clients.iter().map(row), [Length(9), Length(7), Length(9), Max(12), Fill(1)]);
+    let names = ["updates/s", "reads/s", "update ms", "writer", "machine"];
+    table.header(Row::new(names).bold()).block(titled("busiest clients"))
+}
+
+fn table_table(tables: &[TableRates]) -> Table<'static> {
+    let row = |it: &TableRates| {
+        Row::new([short(it.changes_per_second), short(it.lines_read_per_second), it.table.clone()])
+    };
+    let table = Table::new(tables.iter().map(row), [Length(9), Length(7), Fill(1)]);
+    table.header(Row::new(["changes/s", "lines/s", "table"]).bold()).block(titled("busiest tables"))
+}
+
+fn milliseconds(time: Option<f64>) -> String {
+    time.map_or("-".into(), |it| format!("{it:.*}", usize::from(it < 100.0)))
 }
 
 fn record_table(title: &str, unit: &'static str, records: &[BusyRecord]) -> Table<'static> {

@@ -9,6 +9,7 @@ mod files;
 mod first_program;
 mod guide;
 mod lab;
+mod lost_packets;
 mod metrics;
 mod parts_of_files;
 mod placing;

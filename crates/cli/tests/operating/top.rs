@@ -41,8 +41,15 @@ fn it_names_the_hot_counter_and_the_contended_record_and_forgets_them() {
                 "/cuts/p99_below_seconds",
                 "/update_stages_ms/lock",
                 "/read_stages_ms/first_trip",
+                "/nodes/1/lag_ms",
+                "/nodes/1/lag_p99_ms",
+                "/clients/3/updates_per_second",
+                "/clients/3/reads_per_second",
+                "/tables/0/lines_read_per_second",
+                "/tables/0/changes_per_second",
             ];
-            figures.iter().all(|path| is_positive(top.pointer(path).unwrap()))
+            figures.iter().all(|path| top.pointer(path).is_some_and(is_positive))
+                && top["tables"][0]["table"] == "graph"
                 && (&top["hottest"][0]["table"], &top["hottest"][0]["id"])
                     == (&"graph".into(), &987_654.into())
                 && top["most_contended"][0]["id"] == 123_456

@@ -3,10 +3,12 @@
 use crate::log_queue;
 use farline_config::EtcdHealth;
 use farline_protocol::map::Cause;
-use farline_protocol::model::activity::{Activity, Eviction, Observation, Waits};
+use farline_protocol::model::activity::{
+    Activity, ClientTotals, Eviction, Lag, Observation, TableTotals, Waits,
+};
 use farline_protocol::wire::message::Report;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -80,6 +82,8 @@ impl Collector for Scrape {
             ("slots_applied", "Slots written or unlocked.", totals.slots_applied),
             ("bytes_copied", "Slots that it has copied from other replicas.", totals.bytes_copied),
             ("bytes_replayed", "Log that it has replayed.", totals.bytes_replayed),
+            ("packets_sent", "Packets with data that its machine sent to others.", activity.packets.sent),
+            ("packets_resent", "Those of them that had been sent before.", activity.packets.resent),
             ("updates_combined", "Updates that the combiner decided.", totals.updates_combined),
             ("lock_conflicts", "Times that an update found a lock taken.", totals.lock_conflicts),
         ] {
@@ -100,6 +104,8 @@ impl Collector for Scrape {
         let evictions = Eviction::ALL.map(Eviction::name).into_iter().zip(totals.evictions);
         family(encoder, "evictions", "Writers evicted.", "reason", evictions)?;
         trailing(encoder, activity)?;
+        lags(encoder, activity)?;
+        users(encoder, activity)?;
         self.etcd.iter().try_for_each(|health| etcd(encoder, health))?;
         histogram(encoder, "cut_seconds", "From the making of a cut to its closing.", &totals.cuts)?;
         histogram(
@@ -143,6 +149,45 @@ fn trailing(encoder: &mut DescriptorEncoder, activity: &Activity) -> fmt::Result
     gauges(encoder, "member_cuts_behind", "The cuts that a member has yet to replay.", lags)
 }
 
+fn lags(encoder: &mut DescriptorEncoder, activity: &Activity) -> fmt::Result {
+    let resent = activity.packets.recent.resent_to.iter();
+    let resent = resent.map(|&(peer, count)| (vec![("peer", peer.to_string())], count as f64));
+    gauges(encoder, "packets_resent_lately", "Packets sent again to a peer in the last 5 s.", resent)?;
+    let help = "From sending a cut to hearing that a member has applied it.";
+    let mut family = encoder.encode_descriptor("member_lag_seconds", help, None, MetricType::Histogram)?;
+    activity.lags.iter().try_for_each(|Lag { address, machine, cuts }| {
+        buckets(family.encode_family(&[("member", address.to_string()), ("machine", machine.clone())])?, cuts)
+    })
+}
+
+fn users(encoder: &mut DescriptorEncoder, Activity { clients, tables, .. }: &Activity) -> fmt::Result {
+    let by_table = |count: fn(&TableTotals) -> u64| tables.iter().map(move |it| (&it.table[..], count(it)));
+    family(
+        encoder,
+        "table_lines_read",
+        "Lines fetched from a table.",
+        "table",
+        by_table(|it| it.lines_read),
+    )?;
+    family(
+        encoder,
+        "table_changes",
+        "Changes to the records that it leads.",
+        "table",
+        by_table(|it| it.changes),
+    )?;
+    let mut by_client = |name, help, count: fn(&ClientTotals) -> u64| {
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+        clients.iter().try_for_each(|it| {
+            let labels =
+                [("writer", it.writer.to_string()), ("machine", it.machine.clone().unwrap_or_default())];
+            ConstCounter::new(count(it)).encode(family.encode_family(&labels)?)
+        })
+    };
+    by_client("client_updates", "A writer's updates.", |it| it.stages.updates() as u64)?;
+    by_client("client_reads", "A writer's reads.", |it| it.stages.reads() as u64)
+}
+
 fn gauges(
     encoder: &mut DescriptorEncoder,
     name: &str,
@@ -157,12 +202,12 @@ fn single(encoder: &mut DescriptorEncoder, name: &str, help: &str, metric: impl 
     metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
 }
 
-fn family(
+fn family<'a>(
     encoder: &mut DescriptorEncoder,
     name: &str,
     help: &str,
     label: &str,
-    counts: impl IntoIterator<Item = (&'static str, u64)>,
+    counts: impl IntoIterator<Item = (&'a str, u64)>,
 ) -> fmt::Result {
     let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
     counts.into_iter().try_for_each(|(value, count)| {
@@ -171,9 +216,12 @@ fn family(
 }
 
 fn histogram(encoder: &mut DescriptorEncoder, name: &str, help: &str, waits: &Waits) -> fmt::Result {
+    buckets(encoder.encode_descriptor(name, help, None, MetricType::Histogram)?, waits)
+}
+
+fn buckets(mut histogram: MetricEncoder, waits: &Waits) -> fmt::Result {
     let limits = (0..Waits::BUCKETS - 1).map(Waits::limit_seconds).chain([f64::INFINITY]);
     let buckets: Vec<_> = limits.zip(waits.buckets).collect();
-    let mut histogram = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
     histogram.encode_histogram::<NoLabelSet>(waits.sum_seconds, waits.count(), &buckets, None)
 }
 

@@ -3,7 +3,7 @@
 use crate::model::ids::{BatchNumber, Incarnation};
 use crate::model::stages::StageTimes;
 use serde::{Deserialize, Serialize};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 /// One node's figures at one moment.
@@ -41,6 +41,67 @@ pub struct Activity {
     pub hottest: Vec<BusyRecord>,
     /// If it is the sequencer: the records whose locks most forwarded updates needed in the last second.
     pub most_contended: Vec<BusyRecord>,
+    /// If it is the sequencer: how long each other active member has taken over the cuts of this epoch.
+    pub lags: Vec<Lag>,
+    /// If it is the sequencer: the writers that have a session.
+    pub clients: Vec<ClientTotals>,
+    /// The tables that have been used on this node.
+    pub tables: Vec<TableTotals>,
+    /// What its machine has sent to others.
+    pub packets: Packets,
+}
+
+/// The times from the sequencer's sending a cut to its hearing that one member has applied it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Lag {
+    pub address: SocketAddr,
+    pub machine: String,
+    pub cuts: Waits,
+}
+
+/// What one writer has said of itself since it last joined.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClientTotals {
+    /// Its incarnation, by which logs name it.
+    pub writer: u64,
+    /// The machine that it runs on, if that has a member whose relay it uses.
+    pub machine: Option<String>,
+    /// Its reads and updates, and their times.
+    pub stages: StageTimes,
+}
+
+/// What one node has done for one table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableTotals {
+    /// Its name.
+    pub table: String,
+    /// Lines that the agent has fetched for READs.
+    pub lines_read: u64,
+    /// An estimate from a sample: one for each batch and each record that it changes, of those that the node leads.
+    pub changes: u64,
+}
+
+/// The packets with data that TCP has sent to other machines, for any program on this one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Packets {
+    /// Since the node started.
+    pub sent: u64,
+    /// Those of them that had been sent before.
+    pub resent: u64,
+    /// In the last five seconds.
+    pub recent: RecentPackets,
+}
+
+/// See [`Packets`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct RecentPackets {
+    pub sent: u64,
+    pub received: u64,
+    pub resent: u64,
+    /// The few machines to which the most were sent again.
+    pub resent_to: Vec<(IpAddr, u64)>,
 }
 
 impl Activity {
@@ -169,6 +230,29 @@ impl Waits {
     /// How many there have been.
     pub fn count(&self) -> u64 {
         self.buckets.iter().sum()
+    }
+
+    /// Their mean, if there have been any.
+    pub fn mean_seconds(&self) -> Option<f64> {
+        (self.count() > 0).then(|| self.sum_seconds / self.count() as f64)
+    }
+
+    /// The limit of the bucket that holds the 99th percentile, which is up to twice that.
+    pub fn p99_below_seconds(&self) -> Option<f64> {
+        let (count, mut sum) = (self.count(), 0);
+        let has_enough = |bucket: &u64| {
+            sum += bucket;
+            count > 0 && 100 * sum >= 99 * count
+        };
+        self.buckets.iter().position(has_enough).map(Waits::limit_seconds)
+    }
+
+    /// Those that have been added to `earlier`.
+    pub fn since(&self, earlier: &Waits) -> Waits {
+        Waits {
+            buckets: std::array::from_fn(|it| self.buckets[it].saturating_sub(earlier.buckets[it])),
+            sum_seconds: (self.sum_seconds - earlier.sum_seconds).max(0.0),
+        }
     }
 
     pub(crate) fn note(&mut self, wait: Duration) {

@@ -3,6 +3,7 @@
 //! No operation is timed. A client counts how many are in each stage, and sums that over time. By Little's law, such a sum
 //! divided by the number of operations is their mean time in that stage.
 
+use crate::model::ids::MemberIndex;
 use serde::{Deserialize, Serialize};
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -115,10 +116,17 @@ impl StageTimes {
         self
     }
 
-    /// As a writer tells them to the sequencer: two to a word, and rounded.
-    pub(crate) fn to_line(self) -> [u64; 8] {
+    /// As a writer tells them to the sequencer: two to a word, and rounded. The last word says which member it runs `beside`.
+    pub(crate) fn to_line(self, beside: Option<MemberIndex>) -> [u64; 8] {
         let half = |index: usize| u64::from((self.0.get(index).copied().unwrap_or(0.0) as f32).to_bits());
-        std::array::from_fn(|word| half(2 * word) | half(2 * word + 1) << 32)
+        let mut line = std::array::from_fn(|word| half(2 * word) | half(2 * word + 1) << 32);
+        line[7] = beside.map_or(0, |member| u64::from(member.0) + 1);
+        line
+    }
+
+    /// The member that such a line names, which need not exist.
+    pub(crate) fn beside([.., last]: [u64; 8]) -> Option<MemberIndex> {
+        (last as u16).checked_sub(1).map(MemberIndex)
     }
 
     /// A writer may report anything, so what is no time counts as none.
@@ -176,7 +184,7 @@ mod tests {
         times.note_updates(4);
         census[Stage::Lock as usize] = 2;
         times.pass(Duration::from_millis(500), &census);
-        let heard = StageTimes::from_line(times.to_line()) + StageTimes::from_line([u64::MAX; 8]);
+        let heard = StageTimes::from_line(times.to_line(None)) + StageTimes::from_line([u64::MAX; 8]);
         assert_eq!(heard.update_means().0[..2], [(Stage::UpdateQueue, 0.0), (Stage::Lock, 250.0)]);
         assert_eq!(heard.read_means().to_string(), "none");
     }

@@ -1,5 +1,6 @@
 //! The tables' memory on one node, and the snapshot scan that may be going over it.
 
+use crate::model::activity::TableTotals;
 use crate::model::ids::{ShardId, TableId};
 use crate::model::job::{
     ALREADY_SCANNING, AT_A_LIMIT, DISCARDED, NO_TABLES, Present, RESTORING, ScanCommand,
@@ -7,6 +8,7 @@ use crate::model::job::{
 use crate::model::metadata::{LastPins, Metadata};
 use crate::model::slot::{self, Ring, STAMP_WORD};
 use crate::model::table::Shape;
+use crate::node::busiest::SAMPLE_INTERVAL;
 use crate::node::context::{Effect, Role, Shared};
 use crate::node::scan::{HANDED_BYTES_MAX, Handover, Scan};
 use crate::redo::Feed;
@@ -61,6 +63,7 @@ pub struct Store {
     pub pinned: LastPins,
     /// A bit for each extent that has huge pages.
     huge_extents: u64,
+    sampled_changes: u64,
 }
 
 impl Store {
@@ -150,6 +153,24 @@ impl Tables {
         find_store(&self.stores, table).map(|index| &self.stores[index])
     }
 
+    /// Counts one of a sample of the changes.
+    pub fn note_sampled(&mut self, table: TableId) {
+        find_store(&self.stores, table).inspect(|&index| self.stores[index].sampled_changes += 1);
+    }
+
+    pub fn totals(&self, metadata: &Metadata) -> Vec<TableTotals> {
+        let totals = |store: &Store| {
+            let changes = store.sampled_changes * u64::from(SAMPLE_INTERVAL);
+            let (entry, lines_read) = (metadata.tables.get(&store.shape.table)?, store.region.lines_read());
+            (changes + lines_read > 0).then(|| TableTotals {
+                table: entry.spec.name.clone(),
+                lines_read,
+                changes,
+            })
+        };
+        self.stores.iter().filter_map(totals).collect()
+    }
+
     pub fn shapes(&self) -> impl Iterator<Item = Shape> {
         self.stores.iter().map(|store| store.shape)
     }
@@ -186,7 +207,10 @@ impl Tables {
                         let region = Arc::new(Region::sparse(shape.reserved_bytes())?);
                         self.memory.register(layout::table_region(shape.table), Arc::clone(&region));
                         let (bounds, pinned) = (Bounds::of(shape), LastPins::default());
-                        self.stores.insert(index, Store { shape, bounds, region, pinned, huge_extents: 0 });
+                        self.stores.insert(
+                            index,
+                            Store { shape, bounds, region, pinned, huge_extents: 0, sampled_changes: 0 },
+                        );
                         (index, 0)
                     }
                 };

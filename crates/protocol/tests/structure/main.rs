@@ -44,7 +44,8 @@ fn cycles(sources: &Sources) -> BTreeMap<String, BTreeSet<(String, String)>> {
 /// The paths that begin with one of `forbidden`. An address is only data.
 fn uses_of(sources: &Sources, forbidden: &[&str]) -> Vec<String> {
     let is_forbidden = |path: &String| {
-        forbidden.iter().any(|start| path.starts_with(start)) && !path.starts_with("std::net::SocketAddr")
+        forbidden.iter().any(|start| path.starts_with(start))
+            && !["std::net::SocketAddr", "std::net::IpAddr"].iter().any(|it| path.starts_with(it))
     };
     let uses = sources.iter().flat_map(|(module, paths)| {
         let paths = paths.iter().map(|path| path.join("::")).filter(is_forbidden);

@@ -119,6 +119,7 @@ impl Lines {
             lines_read += line_count as u64;
             reads_shuffled += u64::from(line_count > 1);
         }
+        region.count_lines_read(lines_read);
         self.counters.lines_read += lines_read;
         self.counters.reads_shuffled += reads_shuffled;
     }
@@ -168,7 +169,9 @@ impl Lines {
             }
         }
         response[position] = all_hops;
-        self.counters.lines_read += (picks.len() * gather.count()) as u64 + all_hops;
+        let lines_read = (picks.len() * gather.count()) as u64 + all_hops;
+        region.count_lines_read(lines_read);
+        self.counters.lines_read += lines_read;
         self.counters.reads_shuffled += if picks.len() > 1 { gather.count() as u64 } else { 0 };
         self.picks = picks;
     }

@@ -289,7 +289,7 @@ impl Acknowledgements {
             request.write(
                 CONTROL,
                 control::stages(session.writer_id),
-                &(shared.stage_times - told).to_line(),
+                &(shared.stage_times - told).to_line(view.local_member),
             );
         }
         request

@@ -203,7 +203,7 @@ impl Applier {
         }
         for Lane { plan, .. } in &self.lanes {
             shared.totals.slots_applied += plan.records().len() as u64;
-            shared.hottest.note(shared.now, plan.sample(role));
+            shared.hottest.note(shared.now, plan.sample(role).inspect(|it| self.tables.note_sampled(it.0)));
         }
         // No writer uses one of these places again before this cut has settled.
         let writers = self.metadata.sessions.len();

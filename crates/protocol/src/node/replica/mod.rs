@@ -243,11 +243,11 @@ impl Replica {
             trailing: role.map.cause(role.me).map(|cause| cause.name().into()),
             takes_updates: role.takes_updates,
             short_shards: role.short_shards as u64,
-            writers: serving.as_ref().and_then(|it| it.sequencer.as_ref()).map(Sequencer::writer_count),
             table_bytes: shard_bytes.saturating_mul(role.shard_count),
             rebuild_left_bytes: recovery.uncopied_bytes(&applier.tables),
             log_bytes: membership.log_bytes(),
-            ..Activity::default()
+            tables: applier.tables.totals(&applier.metadata),
+            ..serving.as_ref().and_then(|it| Some(it.sequencer.as_ref()?.activity(role))).unwrap_or_default()
         }
     }
 

@@ -23,6 +23,7 @@ use super::combiner::Combiner;
 use crate::Time;
 use crate::map::LEAP;
 use crate::map::Opened;
+use crate::model::activity::Activity;
 use crate::model::ids::{BatchNumber, CutNumber};
 use crate::model::limits::COMBINER_ID;
 use crate::model::metadata::Metadata;
@@ -126,8 +127,14 @@ impl Sequencer {
         self.commands.drop_abandoned(shared, is_abandoned);
     }
 
-    pub fn writer_count(&self) -> u64 {
-        self.sessions.count() as u64
+    /// What only the sequencer can tell operators.
+    pub fn activity(&self, role: &Role) -> Activity {
+        Activity {
+            writers: Some(self.sessions.count() as u64),
+            lags: self.spreading.lags(role),
+            clients: self.sessions.totals(&role.map),
+            ..Activity::default()
+        }
     }
 
     /// The last cut that has settled, if that is of this epoch. Every serving replica has applied it.
@@ -199,7 +206,7 @@ impl Sequencer {
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
         self.publish(control::CLOCK, shared.now.as_millis() as u64);
-        self.publish(control::WRITERS, self.writer_count() << 32 | self.sessions.sharers() as u64);
+        self.publish(control::WRITERS, (self.sessions.count() as u64) << 32 | self.sessions.sharers() as u64);
         if !applier.is_applying() {
             shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
         }

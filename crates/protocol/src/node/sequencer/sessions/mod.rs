@@ -13,7 +13,7 @@ use super::draft::Draft;
 use super::imaging::Imaging;
 use crate::Time;
 use crate::map::Opened;
-use crate::model::activity::Eviction;
+use crate::model::activity::{ClientTotals, Eviction};
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, MemberIndex, TableId, WriterId};
 use crate::model::limits::{COMBINER_ID, WRITERS_MAX};
 use crate::model::metadata::{Advance, Cut, Event};
@@ -84,6 +84,10 @@ impl Sessions {
 
     pub fn count(&self) -> usize {
         self.writers.len()
+    }
+
+    pub fn totals(&self, map: &crate::map::Map) -> Vec<ClientTotals> {
+        self.writers.values().map(|watched| watched.totals(map)).collect()
     }
 
     /// How many writers they are told that there are.

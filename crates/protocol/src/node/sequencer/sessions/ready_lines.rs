@@ -124,7 +124,9 @@ impl Sessions {
                 let statistics = Statistics::from_line(line);
                 totals.hear(std::mem::replace(&mut watched.statistics, statistics), statistics);
                 let take = |line: &mut [u64; 8]| {
-                    totals.stages = totals.stages + StageTimes::from_line(std::mem::take(line));
+                    watched.beside = StageTimes::beside(*line).or(watched.beside);
+                    let added = StageTimes::from_line(std::mem::take(line));
+                    (totals.stages, watched.stages) = (totals.stages + added, watched.stages + added);
                 };
                 self.control.change_line(control::stages(writer_id), take);
             }

@@ -2,8 +2,10 @@
 
 use super::petitions::Docket;
 use crate::Time;
-use crate::model::activity::Statistics;
+use crate::map::Map;
+use crate::model::activity::{ClientTotals, Statistics};
 use crate::model::ids::{Incarnation, MemberIndex};
+use crate::model::stages::StageTimes;
 use crate::timing::{PATIENCE, READY_AGE_MAX};
 use crate::wire::heartbeat::Heartbeat;
 use std::time::Duration;
@@ -35,7 +37,10 @@ pub struct Watched {
     /// Whether the combiner has decided any of its updates.
     pub(super) has_outcomes: bool,
     pub(super) listens_at: Option<MemberIndex>,
+    /// These three are only for operators.
     pub(super) statistics: Statistics,
+    pub(super) stages: StageTimes,
+    pub(super) beside: Option<MemberIndex>,
 }
 
 impl Watched {
@@ -62,6 +67,8 @@ impl Watched {
             has_outcomes: false,
             listens_at: None,
             statistics: Statistics::default(),
+            stages: StageTimes::default(),
+            beside: None,
         }
     }
 
@@ -83,6 +90,11 @@ impl Watched {
             && !self.has_guarded
             && !self.has_outcomes
             && [self.statistics.committed, self.statistics.refused] == [0; 2]
+    }
+
+    pub(super) fn totals(&self, map: &Map) -> ClientTotals {
+        let machine = self.beside.and_then(|it| Some(map.members.get(it.index())?.machine.clone()));
+        ClientTotals { writer: self.incarnation.0, machine, stages: self.stages }
     }
 
     /// The moment from which the 2 s of its updates count.

@@ -5,6 +5,7 @@
 
 use super::tree::{Report, Tree};
 use crate::Time;
+use crate::model::activity::{Lag, Waits};
 use crate::model::ids::{CutNumber, MemberIndex};
 use crate::model::metadata::Cut;
 use crate::node::context::{Role, Shared, purpose};
@@ -60,6 +61,7 @@ pub struct Applying {
     others: usize,
     /// By member.
     progress: Vec<Progress>,
+    lags: Vec<Waits>,
     /// The members that may have something to be sent, and when.
     due: Vec<(MemberIndex, Time)>,
     tree: Tree,
@@ -74,6 +76,7 @@ impl Applying {
             closed: role.map.began,
             others: role.map.active().count() - 1,
             progress: vec![Progress::default(); role.map.members.len()],
+            lags: vec![Waits::default(); role.map.members.len()],
             due: Vec::new(),
             tree: Tree::new(role),
         }
@@ -96,6 +99,14 @@ impl Applying {
     /// How many of the first so many unsettled `cuts` a member has yet to apply.
     pub fn lacks_of(&self, member: MemberIndex, cuts: usize) -> usize {
         (self.settled + cuts).saturating_sub(self.progress[member.index()].applied)
+    }
+
+    pub fn lags(&self, role: &Role) -> Vec<Lag> {
+        let lag = |index: MemberIndex| {
+            let (member, cuts) = (&role.map.members[index.index()], self.lags[index.index()].clone());
+            Lag { address: member.address, machine: member.machine.clone(), cuts }
+        };
+        role.map.active().filter(|&member| member != role.me).map(lag).collect()
     }
 
     /// Takes a cut that may not be applied yet.
@@ -191,7 +202,13 @@ impl Applying {
         }
         let (first, index) = (progress.applied - self.settled, position - self.settled);
         // It applies them in order.
-        self.unsettled.range_mut(first..=index).for_each(|it| it.lagging -= 1);
+        for (position, it) in (progress.applied..).zip(self.unsettled.range_mut(first..=index)) {
+            it.lagging -= 1;
+            let asked_at = it.head_start.filter(|it| it.witness == member).map(|it| it.asked_at);
+            if let Some(asked_at) = asked_at.or((position < self.committed).then_some(it.committed_at)) {
+                self.lags[member.index()].note(shared.clock.now - asked_at);
+            }
+        }
         progress.applied = self.settled + index + 1;
         progress.asked = progress.asked.max(progress.applied);
         let was_failing = std::mem::take(&mut progress.is_failing);

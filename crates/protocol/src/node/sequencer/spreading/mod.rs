@@ -9,6 +9,7 @@ mod listeners;
 mod storing;
 mod tree;
 
+use crate::model::activity::Lag;
 use crate::model::ids::{CutNumber, MemberIndex};
 use crate::model::limits::{LAGGING_CUTS_MAX, LAGGING_ENTRIES_MAX};
 use crate::model::metadata::Cut;
@@ -60,6 +61,10 @@ impl Spreading {
 
     pub fn is_storing(&self) -> bool {
         self.storing.is_some()
+    }
+
+    pub fn lags(&self, role: &Role) -> Vec<Lag> {
+        self.applying.lags(role)
     }
 
     pub fn last_closed(&self) -> CutNumber {
