@@ -8,7 +8,8 @@
    carries out itself, in one step.
 
    Each update must happen exactly once, and no outcome may be unknown. The worker must finish, even if the
-   steward never takes another step. Time is left out, and so is S3. */
+   steward never takes another step. Time is left out, and so is S3.
+   A ruling on a guarded update is kept until it is taken, as the combiner's outcome is here. */
 
 #include "common.h"
 

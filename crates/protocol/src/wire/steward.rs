@@ -9,6 +9,7 @@
 //! A heading is encoded as an RPC is. The tail has the columns, as plain words. All times are by the steward's clock.
 
 use crate::Time;
+use crate::model::bounded::Guard;
 use crate::model::history::History;
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, RequestId, ShardId, TableId};
 use crate::model::stages::StageTimes;
@@ -36,7 +37,7 @@ pub(crate) const ALL_STEPS_MAX: usize = 32 * UPDATES_MAX;
 pub enum Duty {
     /// Reads of the latest state.
     Reads,
-    /// Updates that have no bounded counter.
+    /// Updates that fetch no value.
     Updates,
 }
 
@@ -84,7 +85,7 @@ pub(crate) enum ToWorker {
     /// It will not answer the rest of these reads.
     Declined(u32),
     Status(Status),
-    /// S2: the rows in the tail happen if this batch is in a cut.
+    /// S2: the rows in the tail happen if this batch is in a cut. One that has a guard in place of its answer needs the ruling too.
     InBatch(BatchNumber),
     /// S2: each row in the tail is followed by the id under which it goes to the combiner.
     Forwarded,
@@ -109,8 +110,8 @@ pub(crate) struct Status {
 /// What decides whether an update happens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
-    /// It does if this batch is in a cut.
-    InBatch(BatchNumber),
+    /// It does if this batch is in a cut, unless the ruling on that refuses its guard.
+    InBatch(BatchNumber, Guard),
     /// The combiner does, under this id.
     Forwarded(RequestId),
 }
@@ -131,6 +132,16 @@ impl Row {
             Outcome::Refused { condition } => condition as u64 + 2,
         });
         u64::from(self.parcel) << 32 | u64::from(self.index) << 16 | answer
+    }
+
+    #[inline]
+    pub fn to_guarded_word(self, guard: Guard) -> u64 {
+        self.to_word(None) | u64::from(guard.0)
+    }
+
+    #[inline]
+    pub fn guard_in(word: u64) -> Guard {
+        Guard(word as u16)
     }
 
     #[inline]

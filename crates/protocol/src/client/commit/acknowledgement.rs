@@ -64,6 +64,8 @@ pub struct Acknowledgements {
     pub closed: BatchNumber,
     /// The last whose updates have been reported.
     pub reported: BatchNumber,
+    /// For a steward, the last of those whose outcomes are in its workers' pipes.
+    pub passed_on: Option<BatchNumber>,
     /// The last that changes a record whatever the arbiter rules. It need not be ready.
     pub edited: BatchNumber,
     /// What the rulings come to that it has taken since the last ready line.
@@ -266,7 +268,7 @@ impl Acknowledgements {
         self.told_outcomes_taken = self.outcomes_taken;
         self.untold_ruling_bytes = 0;
         let heartbeat = Heartbeat {
-            unreported: self.ready.0.saturating_sub(self.reported.0) as u8,
+            unreported: self.ready.0.saturating_sub(self.passed_on.unwrap_or(self.reported).0) as u8,
             unedited: self.ready.0.saturating_sub(self.edited.0).try_into().unwrap_or(u8::MAX),
             listens_at: self.listens_at(view),
             ..heartbeat

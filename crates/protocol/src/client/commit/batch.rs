@@ -96,9 +96,12 @@ impl Batch {
     }
 
     /// The updates that happen if it is in a cut, unless the arbiter refuses them.
-    pub fn committing(&self) -> impl Iterator<Item = Token> {
+    pub fn committing(&self) -> impl Iterator<Item = (Token, Guard)> {
         let rows = self.decided.columns().iter().flat_map(|column| &column.rows);
-        rows.filter(|row| matches!(row.fate, Fate::Commits { .. })).map(|row| row.token)
+        rows.filter_map(|row| match row.fate {
+            Fate::Commits { guard, .. } => Some((row.token, guard)),
+            _ => None,
+        })
     }
 
     /// When each of its columns was handed over.

@@ -17,6 +17,11 @@ impl Writer {
         self.incarnations[1] = None;
     }
 
+    /// S2: all that it has reported is in the pipes. From now on the cluster may forget a ruling only after such a call.
+    pub fn note_passed_on(&mut self) {
+        self.acknowledgements.passed_on = Some(self.acknowledgements.reported);
+    }
+
     /// The latest that it has seen of the sequencer's clock in this session.
     pub fn reading(&self) -> Time {
         self.acknowledgements.pulse.reading
@@ -25,7 +30,7 @@ impl Writer {
     /// Tells of each update that may happen by a later batch of this session than `noticed`, and returns the last batch.
     pub fn notices(&self, noticed: BatchNumber, mut tell: impl FnMut(Token, Way)) -> BatchNumber {
         for batch in self.batches.iter().filter(|batch| batch.number > noticed) {
-            batch.committing().for_each(|token| tell(token, Way::InBatch(batch.number)));
+            batch.committing().for_each(|(token, guard)| tell(token, Way::InBatch(batch.number, guard)));
             for id in forwarding::request_ids(&batch.forwarding) {
                 self.queues
                     .forwarded

@@ -76,7 +76,7 @@ impl Entrusted {
         let steps = rows.operands.len();
         let suits = self.pipe.leave != Leave::None
             && (1..=STEPS_MAX).contains(&rows.form.steps().len())
-            && rows.form.bounded().steps.is_empty()
+            && rows.form.bounded().fetches == 0
             && time.end.saturating_sub(time.start) >= ENTRUSTED_MAX + DEADLINE_MARGIN
             && self.updates + rows.count <= UPDATES_MAX
             && self.steps + steps <= ALL_STEPS_MAX;

@@ -6,6 +6,7 @@ use super::recall::{Account, Recall};
 use crate::Time;
 use crate::client::context::{Shared, View};
 use crate::client::operation::{Done, Failure, Token};
+use crate::model::bounded::Guard;
 use crate::model::ids::{Incarnation, RequestId};
 use crate::model::update::Outcome;
 use crate::timing::{PATIENCE, RETRY_INTERVAL_MAX, VIEW_STALE_AFTER};
@@ -29,7 +30,9 @@ impl Entrusted {
     pub fn on_message(&mut self, shared: &mut Shared, heading: ToWorker, tail: &[u64]) {
         match heading {
             ToWorker::Status(status) => self.offer.unread = Some(status),
-            ToWorker::InBatch(batch) => tail.iter().for_each(|&row| self.notice(row, Way::InBatch(batch))),
+            ToWorker::InBatch(batch) => {
+                tail.iter().for_each(|&row| self.notice(row, Way::InBatch(batch, Row::guard_in(row))))
+            }
             ToWorker::Forwarded => {
                 for &[row, id] in tail.as_chunks().0 {
                     self.notice(row, Way::Forwarded(RequestId(id as u32)));
@@ -170,19 +173,27 @@ impl Entrusted {
         let answers = account.outcome.iter().flat_map(|outcome| &outcome.outcomes);
         let answers =
             BTreeMap::from_iter(answers.filter_map(|it| Some((it.request_id, it.answer.outcome()?))));
-        let fate = |way: Option<Way>| match (way, &account.outcome) {
+        let fate = |way: Option<Way>, bounds: &[usize]| match (way, &account.outcome) {
             (None, _) => Fate::Void,
             (Some(_), None) => Fate::Forgotten,
-            (Some(Way::InBatch(batch)), Some(it)) if batch <= it.last_batch => {
-                Fate::Decided(Outcome::Committed)
+            (Some(Way::InBatch(batch, _)), Some(it)) if batch > it.last_batch => Fate::Void,
+            (Some(Way::InBatch(_, Guard::NONE)), Some(_)) => Fate::Decided(Outcome::Committed),
+            (Some(Way::InBatch(batch, guard)), Some(it)) => {
+                it.rulings.iter().find(|ruling| ruling.batch == batch).map_or(Fate::Forgotten, |ruling| {
+                    let bound = ruling.refusals.false_bound(guard, bounds.len());
+                    Fate::Decided(
+                        bound.map_or(Outcome::Committed, |it| Outcome::Refused { condition: bounds[it] }),
+                    )
+                })
             }
-            (Some(Way::InBatch(_)), Some(_)) => Fate::Void,
             (Some(Way::Forwarded(id)), Some(_)) => {
                 answers.get(&id).map_or(Fate::Void, |&it| Fate::Decided(it))
             }
         };
         let rows = self.open_rows().filter(|(_, sent, _)| sent.session == session);
-        let fates = Vec::from_iter(rows.map(|(row, _, standing)| (row, fate(standing.way))));
+        let fates = Vec::from_iter(
+            rows.map(|(row, sent, standing)| (row, fate(standing.way, &sent.parcel.form.bounded().bounds))),
+        );
         if account.may_acknowledge || fates.iter().all(|&(_, fate)| fate == Fate::Void) {
             account.outcome.iter().for_each(|outcome| shared.see(outcome.last_change));
             shared.counters.evictions += u64::from(!fates.is_empty());

@@ -10,7 +10,7 @@ use crate::model::history::History;
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation};
 use crate::model::lines::Lines;
 use crate::model::table::Place;
-use crate::model::update::{Outcome, Step};
+use crate::model::update::{Action, Outcome, Step};
 use crate::timing::{ENTRUSTED_MAX, GAP_MIN, HEARTBEAT_INTERVAL, IDLE_SESSION, PATIENCE, UNVOUCHED_MAX};
 use crate::wire::forwarding;
 use crate::wire::steward::{self, ALL_STEPS_MAX, Row, STEPS_MAX, Status, Terms, ToWorker, Way};
@@ -65,8 +65,9 @@ impl Updates {
         self.want(engine, now);
         self.offer.filter(|&offer| offer == terms.session || !Rule::S1.holds())?;
         let (.., form_words) = forwarding::first_update(tail, &mut self.steps)?;
-        let is_sound =
-            |step: &Step| !step.action.is_bounded() && step.span.lies_within(step.place.record_words());
+        let is_sound = |step: &Step| {
+            !matches!(step.action, Action::Fetch(_)) && step.span.lies_within(step.place.record_words())
+        };
         if !(1..=STEPS_MAX).contains(&self.steps.len()) || !self.steps.iter().all(is_sound) {
             return None;
         }
@@ -163,6 +164,8 @@ impl Updates {
         if (is_held_up || would_forget) && Rule::S2.holds() {
             engine.writer.end_session();
             self.withdraw_offer(engine);
+        } else {
+            engine.writer.note_passed_on();
         }
     }
 
@@ -216,7 +219,9 @@ fn notice(workers: &mut Workers, token: Token, way: Way) {
     let (id, row): (_, Row) = row_of(token);
     let Some(worker) = workers.get_mut(&id) else { return };
     match way {
-        Way::InBatch(batch) => worker.tail(ToWorker::InBatch(batch)).append(&[row.to_word(None)]),
+        Way::InBatch(batch, guard) => {
+            worker.tail(ToWorker::InBatch(batch)).append(&[row.to_guarded_word(guard)])
+        }
         Way::Forwarded(id) => worker.tail(ToWorker::Forwarded).append(&[row.to_word(None), id.0.into()]),
     };
     worker.has_vital_mail = true;

@@ -3,14 +3,16 @@
 use super::rig::NEIGHBOUR;
 use super::*;
 use farline_protocol::client::steward::{Steward, WorkerId};
-use farline_protocol::client::{Done, Leave};
-use farline_protocol::model::update::Outcome;
+use farline_protocol::client::{Done, Leave, Token};
+use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use farline_protocol::wire::steward::{Duty, Mail, message_words};
 
 stories! {
     S1: a_steward_that_wakes_does_not_carry_out_what_has_been_recalled,
     S2: a_batch_whose_notice_is_stuck_in_the_steward_does_not_commit,
     S4: a_worker_learns_of_a_commit_that_its_steward_has_not_lived_to_report,
+    S2: no_ruling_is_forgotten_while_its_outcomes_are_stuck_in_the_steward,
+    B6: a_worker_finds_in_the_ruling_what_its_steward_has_not_lived_to_report,
     S3: the_update_of_a_worker_that_stops_does_not_appear_late,
     S3: nor_does_it_if_the_workers_clock_hides_the_stop,
 }
@@ -150,6 +152,52 @@ fn a_worker_learns_of_a_commit_that_its_steward_has_not_lived_to_report() {
     assert_eq!(machine.rig.count_on(1, machine.table), Some(2));
     machine.rig.client.on_pipe_closed(Duty::Updates);
     machine.assert_happens_once();
+}
+
+/// So many updates each add one to a bounded counter if that is below 3, which is the last of their four bounds. Their outcomes do not
+/// leave the steward, after this `fault`.
+fn assert_rulings_are_found(updates: u64, fault: impl FnOnce(&mut Machine)) {
+    let mut machine = Machine::new(Duty::Updates);
+    machine.rig.hold(|it| it.from == NEIGHBOUR && it.to == 2 && matches!(it.body, Body::Verbs(..)));
+    let (span, now) = (Span::new(16, 8), machine.rig.client_now());
+    let action = Action::Bound(Comparison::Less, Collation::Unsigned);
+    let add = |id| Step {
+        place: machine.table.place(id),
+        operand: 1,
+        span,
+        action: Action::Bounded(Change::AddInteger),
+    };
+    let bounds = [9, 9, 9, 3].map(|operand| Step { operand, action, ..add(0) });
+    let steps = Vec::from_iter(bounds.into_iter().chain((0..4).map(add)));
+    for serial in 0..updates {
+        machine.rig.client.update(Token { serial, tag: 0 }, now..farline_protocol::Time::MAX, &steps);
+    }
+    machine.run(30);
+    assert!(machine.rig.is_holding(), "the steward has not posted");
+    fault(&mut machine);
+    machine.rig.release();
+    machine.run(50);
+    machine.is_away = true;
+    machine.rig.client.on_pipe_closed(Duty::Updates);
+    machine.run(1000);
+    let mut ends = [0; 2];
+    while let Some(done) = machine.rig.client.next_done() {
+        match done {
+            Done::Update(_, Ok(Outcome::Committed)) => ends[0] += 1,
+            Done::Update(_, Ok(Outcome::Refused { condition: 3 })) => ends[1] += 1,
+            other => panic!("{other:?}"),
+        }
+    }
+    assert_eq!(ends, [3, updates - 3]);
+}
+
+fn a_worker_finds_in_the_ruling_what_its_steward_has_not_lived_to_report() {
+    assert_rulings_are_found(5, |machine| machine.is_away = true);
+}
+
+/// They are so many that the sequencer lets their rulings go as soon as it may.
+fn no_ruling_is_forgotten_while_its_outcomes_are_stuck_in_the_steward() {
+    assert_rulings_are_found(6000, |machine| machine.is_pipe_full = true);
 }
 
 #[test]
