@@ -3,10 +3,12 @@
 //! A steward is a process of its own here, which shares its node's health. It also has faults of its own, which strike
 //! as it begins a step of a commit: it stands still, or starts afresh.
 
+use super::Violation;
 use super::dice::millis;
 use super::faults::Remedy;
-use super::network::Farewell;
-use super::stage::{Health, Input, ProcessId};
+use super::host::Host;
+use super::network::{Farewell, Network};
+use super::stage::{Health, Input, ProcessId, Stage};
 use super::world::World;
 use farline_protocol::Time;
 use farline_protocol::client::steward::{Steward, WorkerId};
@@ -15,6 +17,7 @@ use farline_protocol::wire::steward::{Duty, Mail, message_words};
 use farline_transport::RELAY_RETRY_AFTER;
 use farline_verbs::Outbox;
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// So many times in a run a steward has a fault of its own, at one in so many of its steps, and ten times as often while a pipe is full.
@@ -76,147 +79,167 @@ pub struct Stewards {
     pipes: BTreeMap<(ProcessId, Duty), Pipe>,
     next_calls: BTreeMap<(ProcessId, Duty), Time>,
     faults: usize,
+    /// Whether no pipe is narrow.
+    have_room: bool,
 }
 
 impl Stewards {
+    /// Those of a fleet, whose pipes are as wide as real ones.
+    pub fn with_room() -> Stewards {
+        Stewards { have_room: true, ..Stewards::default() }
+    }
+
     pub fn has(&self, id: ProcessId) -> bool {
         self.posts.contains_key(&id)
     }
-}
 
-impl World {
     /// To be called after anything that may have changed a node's health.
-    pub fn follow_nodes(&mut self) {
-        for id in Vec::from_iter(self.stewards.posts.keys().copied()) {
-            let Post { node, frozen_until, .. } = self.stewards.posts[&id];
-            let health = match self.stage[node].health {
+    pub fn follow_nodes(&mut self, stage: &mut Stage, network: &mut Network) {
+        for id in Vec::from_iter(self.posts.keys().copied()) {
+            let Post { node, frozen_until, .. } = self.posts[&id];
+            let health = match stage[node].health {
                 Health::Dead => Health::Dead,
-                _ if self.stage.now < frozen_until => Health::Paused,
+                _ if stage.now < frozen_until => Health::Paused,
                 Health::Stuck => Health::Running,
                 health => health,
             };
             if health == Health::Dead {
-                self.bury_steward(id);
-            } else if self.stage[id].health != health {
-                let has_stood_still = !self.stage[id].thread_runs();
-                self.stage[id].health = health;
-                self.stage[id].woke = if has_stood_still { self.stage.now } else { self.stage[id].woke };
-                self.stage.rouse(id);
+                self.bury(stage, network, id);
+            } else if stage[id].health != health {
+                let has_stood_still = !stage[id].thread_runs();
+                stage[id].health = health;
+                stage[id].woke = if has_stood_still { stage.now } else { stage[id].woke };
+                stage.rouse(id);
             }
         }
     }
 
-    fn bury_steward(&mut self, id: ProcessId) {
-        self.network.bury(&mut self.stage, id, Farewell::Reset);
-        self.stewards.posts.remove(&id);
-        let pipes = self.stewards.pipes.iter().filter(|(_, pipe)| pipe.steward == id);
-        pipes.for_each(|(&(worker, _), _)| self.stage.rouse(worker));
+    fn bury(&mut self, stage: &mut Stage, network: &mut Network, id: ProcessId) {
+        network.bury(stage, id, Farewell::Reset);
+        self.posts.remove(&id);
+        let pipes = self.pipes.iter().filter(|(_, pipe)| pipe.steward == id);
+        pipes.for_each(|(&(worker, _), _)| stage.rouse(worker));
     }
 
-    fn open_pipe(&mut self, worker: ProcessId, node: ProcessId, duty: Duty) {
-        let known = self.stewards.posts.iter().find(|(_, post)| (post.node, post.duty) == (node, duty));
+    fn open_pipe(&mut self, stage: &mut Stage, worker: ProcessId, host: &Host, duty: Duty) {
+        let (node, member) = (host.id, &host.member);
+        let known = self.posts.iter().find(|(_, post)| (post.node, post.duty) == (node, duty));
         let steward = known.map(|(&id, _)| id).unwrap_or_else(|| {
-            let (id, member) = (self.stage.spawn(self.stage[node].machine, None), &self.hosts[&node].member);
-            let mut engine = ClientEngine::new(self.stage.dice.u64(..)).on_machine(member.machine.clone());
+            let id = stage.spawn(stage[node].machine, None);
+            let mut engine = ClientEngine::new(stage.dice.u64(..)).on_machine(member.machine.clone());
             engine.introduce(vec![member.address]);
             engine.keep_to_history();
             let (steward, outbox) = (Steward::new(duty), Outbox::default());
-            self.stewards
-                .posts
-                .insert(id, Post { node, duty, steward, engine, outbox, frozen_until: Time::ZERO });
+            self.posts.insert(id, Post { node, duty, steward, engine, outbox, frozen_until: Time::ZERO });
             id
         });
-        let id = self.stewards.posts.get_mut(&steward).expect("it is there now").steward.admit();
-        let room = if self.stage.dice.one_in(NARROW_ONE_IN) { self.stage.dice.usize(4..40) } else { 1 << 15 };
+        let id = self.posts.get_mut(&steward).expect("it is there now").steward.admit();
+        let is_narrow = !self.have_room && stage.dice.one_in(NARROW_ONE_IN);
+        let room = if is_narrow { stage.dice.usize(4..40) } else { 1 << 15 };
         let (to_steward, to_worker) = Default::default();
-        self.stewards.pipes.insert((worker, duty), Pipe { steward, id, room, to_steward, to_worker });
+        self.pipes.insert((worker, duty), Pipe { steward, id, room, to_steward, to_worker });
     }
 
     /// Before a worker's turn: gives it what its stewards have written, and says what it may entrust.
-    pub fn prepare_pipes(&mut self, id: ProcessId) {
-        let relay = self.network.relay_in_use(&mut self.stage, id);
-        let node = self.hosts.values().find(|host| Some(host.member.address) == relay).map(|host| host.id);
+    pub fn prepare_pipes(
+        &mut self,
+        stage: &mut Stage,
+        network: &mut Network,
+        hosts: &BTreeMap<ProcessId, Host>,
+        (id, engine): (ProcessId, &mut ClientEngine),
+        leave: Leave,
+    ) {
+        let relay = network.relay_in_use(stage, id);
+        let host = hosts.values().find(|host| Some(host.member.address) == relay);
         for duty in Duty::ALL {
-            let worker = self.workers.get_mut(&id).expect("a process that runs is alive");
-            if let Some(pipe) = self.stewards.pipes.get_mut(&(id, duty)) {
+            if let Some(pipe) = self.pipes.get_mut(&(id, duty)) {
                 if !pipe.to_worker.written.is_empty() {
-                    self.network.hear_of_relay(&self.stage, id);
+                    network.hear_of_relay(stage, id);
                 }
                 while let Some(message) = pipe.to_worker.next_message() {
-                    worker.engine.on_steward_message(&message);
+                    engine.on_steward_message(&message);
                 }
-                if !self.stewards.posts.contains_key(&pipe.steward) {
-                    self.stage
-                        .diary
-                        .add("steward: gone with a worker's updates", worker.engine.needs_pipe(duty).into());
-                    worker.engine.on_pipe_closed(duty);
-                    self.stewards.pipes.remove(&(id, duty));
+                if !self.posts.contains_key(&pipe.steward) {
+                    stage.diary.add("steward: gone with a worker's updates", engine.needs_pipe(duty).into());
+                    engine.on_pipe_closed(duty);
+                    self.pipes.remove(&(id, duty));
                 } else if !pipe.to_worker.unwritten.is_empty() {
-                    self.stage.rouse(pipe.steward);
+                    stage.rouse(pipe.steward);
                 }
             }
-            let leave = if worker.number % 4 == 3 { Leave::WhereItGains } else { Leave::All };
-            let post = self.stewards.pipes.get(&(id, duty)).map(|pipe| &self.stewards.posts[&pipe.steward]);
-            let is_usable = node.is_some() && post.is_none_or(|post| Some(post.node) == node);
-            worker.engine.pipe(duty).leave = if is_usable { leave } else { Leave::None };
-            let next_call = self.stewards.next_calls.entry((id, duty)).or_default();
-            if let (Some(node), None) = (node.filter(|&it| self.stage[it].agent_runs()), post)
-                && self.stage.now >= *next_call
-                && worker.engine.pipe(duty).is_wanted
+            let post = self.pipes.get(&(id, duty)).map(|pipe| &self.posts[&pipe.steward]);
+            let is_usable = host.is_some_and(|host| post.is_none_or(|post| post.node == host.id));
+            engine.pipe(duty).leave = if is_usable { leave } else { Leave::None };
+            let next_call = self.next_calls.entry((id, duty)).or_default();
+            if let (Some(host), None) = (host.filter(|it| stage[it.id].agent_runs()), post)
+                && stage.now >= *next_call
+                && engine.pipe(duty).is_wanted
             {
-                *next_call = self.stage.now + RELAY_RETRY_AFTER;
-                worker.engine.on_pipe_opened(duty);
-                self.open_pipe(id, node, duty);
+                *next_call = stage.now + RELAY_RETRY_AFTER;
+                engine.on_pipe_opened(duty);
+                self.open_pipe(stage, id, host, duty);
             }
         }
     }
 
-    /// After a worker's turn. If a stop waits for one of its commits, that may come in the middle of handing updates over.
-    pub fn write_pipes(&mut self, id: ProcessId) {
-        let worker = self.workers.get_mut(&id).expect("it has just run");
+    /// After a worker's turn. If it `may_stop`, that may come in the middle of handing updates over. Returns whether it has.
+    pub fn write_pipes(
+        &mut self,
+        stage: &mut Stage,
+        id: ProcessId,
+        engine: &mut ClientEngine,
+        may_stop: bool,
+    ) -> bool {
+        let mut has_stopped = false;
         for duty in Duty::ALL {
-            let Some(pipe) = self.stewards.pipes.get_mut(&(id, duty)) else { continue };
+            let Some(pipe) = self.pipes.get_mut(&(id, duty)) else { continue };
             let mut room = usize::MAX;
-            worker.engine.pipe(duty).mail.move_to(&mut pipe.to_steward.unwritten);
+            engine.pipe(duty).mail.move_to(&mut pipe.to_steward.unwritten);
             if !pipe.to_steward.unwritten.is_empty()
-                && worker.engine.needs_pipe(duty)
-                && self.traps.iter().any(|trap| trap.worker == worker.number)
-                && self.stage.dice.bool()
+                && engine.needs_pipe(duty)
+                && may_stop
+                && stage.dice.bool()
             {
-                self.stage.diary.count("steward: a worker stops in mid-handover");
-                worker.steps_begun.extend(CommitStep::ALL);
-                room =
-                    pipe.to_steward.written.len() + self.stage.dice.usize(..pipe.to_steward.unwritten.len());
+                stage.diary.count("steward: a worker stops in mid-handover");
+                has_stopped = true;
+                room = pipe.to_steward.written.len() + stage.dice.usize(..pipe.to_steward.unwritten.len());
             }
             if pipe.to_steward.write(&mut Mail::default(), room) {
-                self.stage.rouse(pipe.steward);
+                stage.rouse(pipe.steward);
             }
         }
+        has_stopped
     }
 
-    pub fn run_steward(&mut self, id: ProcessId) -> Result<(), super::Violation> {
-        let World { stewards: Stewards { posts, pipes, .. }, stage, network, workers, config_store, .. } =
-            self;
-        let Post { steward, engine, outbox, duty, .. } = posts.get_mut(&id).expect("it runs");
+    /// Takes a steward's turn, and returns the steps of commits that it has begun.
+    pub fn run(
+        &mut self,
+        stage: &mut Stage,
+        network: &mut Network,
+        id: ProcessId,
+        look_up: impl FnOnce(&Stage, &Network) -> Vec<SocketAddr>,
+        is_alive: impl Fn(ProcessId) -> bool,
+    ) -> Result<Vec<CommitStep>, Violation> {
+        let Post { steward, engine, outbox, .. } = self.posts.get_mut(&id).expect("it runs");
         if engine.needs_introduction() {
-            let responses = config_store.is_reached(&network.paths, stage[id].machine);
-            engine.introduce(if responses { config_store.holds.addresses() } else { Vec::new() });
+            engine.introduce(look_up(stage, network));
         }
         while let Some(input) = stage[id].inputs.pop_front() {
             let Input::Response(tag, result) = input else { unreachable!("only nodes are sent {input:?}") };
             engine.on_response(tag, result.as_deref().map_err(Clone::clone));
         }
-        let (now, mut own) = (stage.clock(id), BTreeMap::new());
-        for (&(worker, _), pipe) in pipes.iter_mut().filter(|(_, pipe)| pipe.steward == id) {
+        let (now, mut own, mut gone) = (stage.clock(id), BTreeMap::new(), Vec::new());
+        for (&key @ (worker, _), pipe) in self.pipes.iter_mut().filter(|(_, pipe)| pipe.steward == id) {
             while let Some(message) = pipe.to_steward.next_message() {
                 steward
                     .take(engine, now, pipe.id, &message)
                     .map_err(|why| format!("{worker:?} is broken: {why}"))?;
             }
-            if workers.contains_key(&worker) {
-                _ = own.insert(pipe.id, (worker, pipe))
+            if is_alive(worker) {
+                own.insert(pipe.id, (worker, pipe));
             } else {
-                steward.dismiss(pipe.id)
+                steward.dismiss(pipe.id);
+                gone.push(key);
             }
         }
         let mut write = |id: WorkerId, mail: &mut Mail| {
@@ -230,30 +253,63 @@ impl World {
         steward.turn(engine, now, &mut write);
         let wake = engine.drive(now, outbox).min(steward.turn(engine, now, &mut write));
         stage.set_alarm(id, wake.min(now + Duration::from_secs(1)));
-        let (steps, duty) = (Vec::from_iter(engine.steps_begun()), *duty);
-        let concerned =
-            Vec::from_iter(own.values().map(|it| it.0).filter(|it| workers[it].engine.needs_pipe(duty)));
-        stage.diary.add(
-            "steward: a step is taken for several workers",
-            (!steps.is_empty() && concerned.len() > 1).into(),
-        );
-        pipes.retain(|(worker, _), pipe| pipe.steward != id || workers.contains_key(worker));
+        gone.iter().for_each(|key| _ = self.pipes.remove(key));
         if let Some(known) = engine.description() {
             network.introduce(stage, id, &known.map);
             network.follow_map(stage, id, &known.map);
         }
         network.send(stage, id, outbox);
         if engine.went_back().is_some() {
-            self.bury_steward(id);
-        } else if !steps.is_empty() {
-            for worker in concerned {
-                if self.stage[worker].health == Health::Running {
-                    self.workers.get_mut(&worker).expect("it is alive").steps_begun.clone_from(&steps);
-                    self.spring_trap(worker);
-                }
-            }
-            self.strike_steward(id);
+            self.bury(stage, network, id);
+            return Ok(Vec::new());
         }
+        Ok(engine.steps_begun().collect())
+    }
+}
+
+impl World {
+    pub fn prepare_pipes(&mut self, id: ProcessId) {
+        let worker = self.workers.get_mut(&id).expect("a process that runs is alive");
+        let leave = if worker.number % 4 == 3 { Leave::WhereItGains } else { Leave::All };
+        self.stewards.prepare_pipes(
+            &mut self.stage,
+            &mut self.network,
+            &self.hosts,
+            (id, &mut worker.engine),
+            leave,
+        );
+    }
+
+    /// A stop that waits for one of the worker's commits may strike here.
+    pub fn write_pipes(&mut self, id: ProcessId) {
+        let worker = self.workers.get_mut(&id).expect("it has just run");
+        let may_stop = self.traps.iter().any(|trap| trap.worker == worker.number);
+        if self.stewards.write_pipes(&mut self.stage, id, &mut worker.engine, may_stop) {
+            worker.steps_begun.extend(CommitStep::ALL);
+        }
+    }
+
+    /// So it may at a step that the steward takes for that worker.
+    pub fn run_steward(&mut self, id: ProcessId) -> Result<(), Violation> {
+        let World { stewards, stage, network, workers, config_store, .. } = self;
+        let look_up = |stage: &Stage, network: &Network| {
+            let responds = config_store.is_reached(&network.paths, stage[id].machine);
+            if responds { config_store.holds.addresses() } else { Vec::new() }
+        };
+        let steps = stewards.run(stage, network, id, look_up, |worker| workers.contains_key(&worker))?;
+        if steps.is_empty() {
+            return Ok(());
+        }
+        let own = stewards.pipes.iter().filter(|(_, pipe)| pipe.steward == id).map(|(&key, _)| key);
+        let concerned = Vec::from_iter(own.filter(|(worker, duty)| workers[worker].engine.needs_pipe(*duty)));
+        stage.diary.add("steward: a step is taken for several workers", (concerned.len() > 1).into());
+        for (worker, _) in concerned {
+            if self.stage[worker].health == Health::Running {
+                self.workers.get_mut(&worker).expect("it is alive").steps_begun.clone_from(&steps);
+                self.spring_trap(worker);
+            }
+        }
+        self.strike_steward(id);
         Ok(())
     }
 
@@ -270,7 +326,7 @@ impl World {
         self.watch.stopped(id, self.stage.now..until);
         if self.stage.dice.one_in(3) {
             self.stage.diary.count("fault: steward started afresh");
-            return self.bury_steward(id);
+            return self.stewards.bury(&mut self.stage, &mut self.network, id);
         }
         self.stage.diary.count("fault: steward stood still");
         self.network.interrupt(&mut self.stage, id, until);

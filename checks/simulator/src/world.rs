@@ -185,7 +185,7 @@ impl World {
     ) -> Result<bool, Violation> {
         let limit = self.stage.now + limit;
         while !goal(self) {
-            self.follow_nodes();
+            self.stewards.follow_nodes(&mut self.stage, &mut self.network);
             let Some(event) = self.stage.next_event(limit) else { return Ok(false) };
             self.handle(event)?;
             if self.stage.scheduled > EVENTS_MAX {

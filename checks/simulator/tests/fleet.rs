@@ -16,6 +16,7 @@ const SMALL: MovesSetup = MovesSetup {
     unreserved: false,
     bounded: false,
     go_round: false,
+    stewards: false,
 };
 
 fn moves(calm: bool) -> Figures {

@@ -10,9 +10,10 @@ fn seeds(of_each_kind: usize) -> impl Iterator<Item = u64> + Send {
     (0..of_each_kind as u64).flat_map(move |index| ranges.clone().map(|range| range.start + index))
 }
 
-/// In every third run, each update has a guard that is dropped now and then (R14).
+/// In every third run, each update has a guard that is dropped now and then (R14). In every other, most counters are bounded.
 fn with_stewards(seed: u64) -> Report {
-    let mut text = Script::draw(seed).with_stewards().to_string();
+    let script = Script::draw(seed).with_stewards();
+    let mut text = if seed % 2 == 1 { script.bounded() } else { script }.to_string();
     if seed.is_multiple_of(3) {
         let (before, rest) = text.split_once("churn_one_in:").unwrap();
         text = format!(

@@ -29,9 +29,10 @@ use crate::host::Host;
 use crate::network::{Network, paths};
 use crate::plan::Weather;
 use crate::stage::{Event, Input, Machine, ProcessId, Stage};
+use crate::stewards::Stewards;
 use etcd::{Asker, Etcd};
 use farline_protocol::Time;
-use farline_protocol::client::Token;
+use farline_protocol::client::{Leave, Token};
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::table::{Shape, TableSpec};
@@ -76,6 +77,8 @@ struct Fleet {
     /// Those that are alive.
     hosts: BTreeMap<ProcessId, Host>,
     movers: BTreeMap<ProcessId, Mover>,
+    /// If the workers use any.
+    stewards: Option<Stewards>,
     /// For each machine.
     back_offs: Vec<BackOff>,
     /// Once there is a table.
@@ -113,6 +116,7 @@ impl Fleet {
             etcd,
             hosts,
             movers,
+            stewards: None,
             back_offs,
             ledger: None,
             tally,
@@ -250,6 +254,7 @@ impl Fleet {
 
     fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         let limit = self.stage.now + duration;
+        self.stewards.iter_mut().for_each(|it| it.follow_nodes(&mut self.stage, &mut self.network));
         loop {
             if let Some(event) = self.stage.next_event(limit.min(self.etcd.due()).min(self.next_lookout)) {
                 self.handle(event).map_err(|violation| format!("at {:?}: {violation}", self.stage.now))?;
@@ -312,12 +317,30 @@ impl Fleet {
             host.node.map().into_iter().for_each(|map| self.network.introduce(&self.stage, id, map));
             return Ok(());
         }
+        if let Some(stewards) = self.stewards.as_mut().filter(|it| it.has(id)) {
+            let (look_up, is_alive) =
+                (|_: &Stage, _: &Network| self.etcd.holds.addresses(), |it| self.movers.contains_key(&it));
+            return stewards.run(&mut self.stage, &mut self.network, id, look_up, is_alive).map(drop);
+        }
         if self.movers[&id].engine.needs_introduction() {
             self.look_up(id);
         }
         let mover = self.movers.get_mut(&id).expect("a process that runs is alive");
         let tally = if mover.is_timed { &mut self.tally } else { &mut Tally::default() };
+        if let Some(stewards) = &mut self.stewards {
+            let worker = (id, &mut mover.engine);
+            stewards.prepare_pipes(
+                &mut self.stage,
+                &mut self.network,
+                &self.hosts,
+                worker,
+                Leave::WhereItGains,
+            );
+        }
         mover.run(&mut self.stage, self.ledger.as_mut(), tally)?;
+        if let Some(stewards) = &mut self.stewards {
+            stewards.write_pipes(&mut self.stage, id, &mut mover.engine, false);
+        }
         if let Some(known) = mover.engine.description() {
             self.network.introduce(&self.stage, id, &known.map);
             self.network.follow_map(&mut self.stage, id, &known.map);

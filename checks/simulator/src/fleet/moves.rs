@@ -6,6 +6,7 @@ use super::{Fleet, Machines, ledger};
 use crate::Violation;
 use crate::diary::{Counts, Detail, Listener};
 use crate::network::paths;
+use crate::stewards::Stewards;
 use farline_protocol::model::stages::StageTimes;
 use farline_protocol::model::table::TableSpec;
 use hdrhistogram::Histogram;
@@ -62,6 +63,11 @@ pub struct MovesSetup {
     /// The cluster goes round its slow machines, and does not wait for all.
     #[arg(long)]
     pub go_round: bool,
+    // It shows what the stewards gain (journal/stewards.md). It is off so that the fleet can still be held against the recorded runs, which
+    // had none. Turn it on, with `--go-round`, to measure what a real cluster of 16 or more does.
+    /// The workers entrust their operations to the stewards on their machines.
+    #[arg(long)]
+    pub stewards: bool,
 }
 
 /// What one draw of machines has measured, or several together.
@@ -97,7 +103,8 @@ impl MovesSetup {
         let scale = self.scale.min(self.window);
         let (window, vertices) = (self.window / scale, (self.records / u64::from(scale)).max(1000));
         let visits = u64::from(window) * u64::from(self.workers) * u64::from(self.members);
-        let writers = self.go_round.then_some(usize::from(self.workers) * usize::from(self.members));
+        let each = usize::from(self.workers) + usize::from(self.stewards);
+        let writers = self.go_round.then_some(each * usize::from(self.members));
         let machines = Machines {
             count: self.members.into(),
             scale,
@@ -107,6 +114,7 @@ impl MovesSetup {
         };
         let mut fleet = Fleet::new(seed, machines, detail);
         fleet.found()?;
+        fleet.stewards = self.stewards.then(Stewards::with_room);
         let records = vertices.min(RECORDS_PER_VISIT * visits);
         let ballast = TableSpec { name: "ballast".into(), ..ledger::spec(vertices - records) };
         let ballast = Some(ballast).filter(|it| will_copy && it.record_count > 0);

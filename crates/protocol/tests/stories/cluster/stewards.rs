@@ -158,7 +158,7 @@ fn a_worker_learns_of_a_commit_that_its_steward_has_not_lived_to_report() {
 /// leave the steward, after this `fault`.
 fn assert_rulings_are_found(updates: u64, fault: impl FnOnce(&mut Machine)) {
     let mut machine = Machine::new(Duty::Updates);
-    machine.rig.hold(|it| it.from == NEIGHBOUR && it.to == 2 && matches!(it.body, Body::Verbs(..)));
+    machine.rig.hold(|it| it.from == NEIGHBOUR && matches!(it.body, Body::Verbs(..)));
     let (span, now) = (Span::new(16, 8), machine.rig.client_now());
     let action = Action::Bound(Comparison::Less, Collation::Unsigned);
     let add = |id| Step {
@@ -168,7 +168,7 @@ fn assert_rulings_are_found(updates: u64, fault: impl FnOnce(&mut Machine)) {
         action: Action::Bounded(Change::AddInteger),
     };
     let bounds = [9, 9, 9, 3].map(|operand| Step { operand, action, ..add(0) });
-    let steps = Vec::from_iter(bounds.into_iter().chain((0..4).map(add)));
+    let steps = Vec::from_iter(bounds.into_iter().chain([add(0)]));
     for serial in 0..updates {
         machine.rig.client.update(Token { serial, tag: 0 }, now..farline_protocol::Time::MAX, &steps);
     }
@@ -197,7 +197,7 @@ fn a_worker_finds_in_the_ruling_what_its_steward_has_not_lived_to_report() {
 
 /// They are so many that the sequencer lets their rulings go as soon as it may.
 fn no_ruling_is_forgotten_while_its_outcomes_are_stuck_in_the_steward() {
-    assert_rulings_are_found(6000, |machine| machine.is_pipe_full = true);
+    assert_rulings_are_found(8000, |machine| machine.is_pipe_full = true);
 }
 
 #[test]
