@@ -594,7 +594,7 @@ impl ClientEngine {
             shared.is_due(self.next_expiry);
             self.view.iter().for_each(|view| self.parting.ask(shared, view, self.rpcs.addresses(), outbox));
         }
-        self.writer.reservations.drop_due();
+        self.writer.reservations.drop_due(now);
         self.writer.count_stages(&mut self.census);
         let is_waiting = has_work && shared.done.is_empty();
         self.rpcs.crowd.as_mut().map_or(shared.wake, |crowd| crowd.put_off(shared.wake, is_waiting, now))

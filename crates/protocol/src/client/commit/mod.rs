@@ -298,8 +298,11 @@ impl Writer {
         if self.is_batch_due(shared) {
             self.form_batch(shared, sender, lateness);
         }
-        if self.reserve(shared.now, sender) || self.is_wave_due(shared) {
+        let is_wave_due = self.is_wave_due(shared);
+        let may_reserve = is_wave_due || self.reservations.have_gathered(shared);
+        if (may_reserve && self.reserve(shared.now, sender)) || is_wave_due {
             self.last_wave = shared.now;
+            self.reservations.note_wave(shared.now, self.locking.waves.usual_trip());
             // What is given back goes before the CASes that may want it.
             self.locking.tidy_up(shared, sender, &self.stale, &mut self.queues.hot);
             let users = self.locking.send_wave(shared, sender, lateness.until);

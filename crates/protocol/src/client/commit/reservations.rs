@@ -43,9 +43,25 @@ pub struct Reservations {
     credit: isize,
     /// None is taken before this.
     resting_until: Time,
+    /// A steward's follow no reads of its own, and would each make a wave. So they gather, until this moment or the next wave.
+    gathering_until: Option<Time>,
 }
 
 impl Reservations {
+    /// From now on they are a steward's.
+    pub fn gather(&mut self) {
+        self.gathering_until.get_or_insert_default();
+    }
+
+    pub fn have_gathered(&self, shared: &mut Shared) -> bool {
+        !self.unsent.is_empty() && self.gathering_until.is_none_or(|moment| shared.is_due(moment))
+    }
+
+    /// They then leave about as often as rounds of reads do.
+    pub fn note_wave(&mut self, now: Time, usual_trip: Duration) {
+        self.gathering_until = self.gathering_until.map(|_| now + usual_trip / 2);
+    }
+
     /// Adds one, to leave with the last of so many `reads`.
     #[inline]
     pub fn add(&mut self, reads: u64, place: Place, lines: Lines) {
@@ -81,7 +97,10 @@ impl Reservations {
     }
 
     /// Drops those that could not leave with their reads.
-    pub fn drop_due(&mut self) {
+    pub fn drop_due(&mut self, now: Time) {
+        if self.gathering_until.is_some_and(|moment| now < moment) {
+            return;
+        }
         while self.unsent.pop_front_if(|it| it.reads <= self.reads_begun).is_some() {}
     }
 

@@ -65,6 +65,10 @@ impl Waves {
                 && self.under_way.iter().filter(|it| it.awaited() > 0).count() < WAVES_MAX)
     }
 
+    pub fn usual_trip(&self) -> Time {
+        self.usual_trip.get()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.under_way.is_empty()
     }
