@@ -176,7 +176,7 @@ fn assert_rulings_are_found(updates: u64, fault: impl FnOnce(&mut Machine)) {
     assert!(machine.rig.is_holding(), "the steward has not posted");
     fault(&mut machine);
     machine.rig.release();
-    machine.run(50);
+    machine.run(250);
     machine.is_away = true;
     machine.rig.client.on_pipe_closed(Duty::Updates);
     machine.run(1000);
@@ -189,6 +189,7 @@ fn assert_rulings_are_found(updates: u64, fault: impl FnOnce(&mut Machine)) {
         }
     }
     assert_eq!(ends, [3, updates - 3]);
+    assert_eq!(machine.rig.client.counters().evictions, 1, "nothing was recalled");
 }
 
 fn a_worker_finds_in_the_ruling_what_its_steward_has_not_lived_to_report() {
