@@ -156,7 +156,9 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let agent = Agent::start(listener, agent_options, memory.clone(), waker.clone())?;
     let whereabouts = cluster.clone();
-    if let Err(error) = farline::steward::start(move || whereabouts.name(), &steward_secret, &me) {
+    if let Err(error) =
+        farline::steward::start(move || whereabouts.name(), &steward_secret, &me, machine::cores())
+    {
         tracing::warn!("the workers on this machine cannot share an engine: {error}");
     }
     endpoint.take_ferries_at(&agent);

@@ -9,50 +9,43 @@ use crate::opening::Opening;
 use farline_config::ClusterName;
 use farline_protocol::client::steward::{Steward, WorkerId};
 use farline_protocol::map::Member;
-use farline_protocol::wire::steward::{Duty, Mail};
-use farline_transport::{Secret, machine_back_off};
+use farline_protocol::wire::steward::Mail;
+use farline_transport::machine_back_off;
 use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Resource, getrlimit};
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-/// The names of the stewards' threads begin with this. A panic there need not end the node, since the workers go on without them.
-pub const THREAD_PREFIX: &str = "steward-";
-
-/// A steward has no more pipes than this, and takes no more than one in so many of the node's descriptors.
-const PIPES_MAX: u64 = 2048;
-const DESCRIPTORS_ONE_IN: u64 = 16;
 /// A pipe whose worker has not proved the secret by then is closed.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
 /// The longest wait, and the pause after a failure.
-const REST: Duration = Duration::from_secs(1);
-const LISTENER: u64 = 0;
+pub const REST: Duration = Duration::from_secs(1);
+const BELL: u64 = 0;
 
-/// Starts the stewards of the node that is this `member`. They run until its process ends. `cluster` gives the cluster's present name.
-pub fn start(
-    cluster: impl Fn() -> ClusterName + Clone + Send + 'static,
-    secret: &Secret,
-    member: &Member,
-) -> io::Result<()> {
-    for (duty, name) in Duty::ALL.into_iter().zip(["reads", "updates"]) {
-        let door = Door { secret: secret.clone(), node: member.id, duty };
-        let (listener, cluster, member) = (door.listen()?, cluster.clone(), member.clone());
-        let run = move || {
-            loop {
-                let _ = poll(&mut [PollFd::new(&listener, PollFlags::IN)], None);
-                let serve = || Serving::new(&listener, &door, driver_of(cluster(), &door, &member))?.run();
-                if !matches!(catch_unwind(AssertUnwindSafe(serve)), Ok(Ok(()))) {
-                    std::thread::sleep(REST);
-                }
-            }
-        };
-        std::thread::Builder::new().name(format!("{THREAD_PREFIX}{name}")).spawn(run)?;
+/// How a steward gets its workers. The `bell` is an eventfd, which rings after each.
+pub struct Entrance {
+    pub door: Door,
+    pub bell: Arc<OwnedFd>,
+    pub newcomers: Receiver<(Pipe, Seat)>,
+}
+
+/// A steward has as many workers as there are copies of this, less the doorkeeper's own.
+pub type Seat = Arc<()>;
+
+/// Is a steward of the node that is this `member`, until the process ends.
+pub fn serve(entrance: &Entrance, cluster: impl Fn() -> ClusterName, member: &Member) -> ! {
+    loop {
+        let _ = poll(&mut [PollFd::new(&entrance.bell, PollFlags::IN)], None);
+        let serve = || Serving::new(entrance, driver_of(cluster(), &entrance.door, member))?.run();
+        if !matches!(catch_unwind(AssertUnwindSafe(serve)), Ok(Ok(()))) {
+            std::thread::sleep(REST);
+        }
     }
-    Ok(())
 }
 
 /// An ordinary client's, which learns of the cluster from this node and goes through its relay.
@@ -70,6 +63,7 @@ fn driver_of(cluster: ClusterName, door: &Door, member: &Member) -> Driver {
 
 struct Caller {
     pipe: Pipe,
+    _seat: Seat,
     accepted: Instant,
     /// Once it has proved the secret.
     id: Option<WorkerId>,
@@ -78,8 +72,7 @@ struct Caller {
 }
 
 struct Serving<'a> {
-    listener: &'a OwnedFd,
-    door: &'a Door,
+    entrance: &'a Entrance,
     driver: Driver,
     steward: Steward,
     sockets: OwnedFd,
@@ -90,12 +83,11 @@ struct Serving<'a> {
 }
 
 impl<'a> Serving<'a> {
-    fn new(listener: &'a OwnedFd, door: &'a Door, driver: Driver) -> io::Result<Serving<'a>> {
+    fn new(entrance: &'a Entrance, driver: Driver) -> io::Result<Serving<'a>> {
         let sockets = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        // Each edge is one try, so a lack of descriptors does not keep the thread busy.
-        epoll::add(&sockets, listener, EventData::new_u64(LISTENER), EventFlags::IN | EventFlags::ET)?;
-        let (steward, (callers, numbers)) = (Steward::new(door.duty), Default::default());
-        Ok(Serving { listener, door, driver, steward, sockets, callers, numbers, last_number: LISTENER })
+        epoll::add(&sockets, &entrance.bell, EventData::new_u64(BELL), EventFlags::IN)?;
+        let (steward, (callers, numbers)) = (Steward::new(entrance.door.duty), Default::default());
+        Ok(Serving { entrance, driver, steward, sockets, callers, numbers, last_number: BELL })
     }
 
     /// Serves until the last worker has gone.
@@ -105,11 +97,7 @@ impl<'a> Serving<'a> {
             self.receive(&mut events)?;
             let is_deserted = self.steward.is_deserted(&mut self.driver.engine);
             if (self.callers.is_empty() && is_deserted) || self.driver.engine.went_back().is_some() {
-                return if self.last_number == LISTENER {
-                    Err(io::ErrorKind::WouldBlock.into())
-                } else {
-                    Ok(())
-                };
+                return Ok(());
             }
             let mut wait = REST;
             if !is_deserted {
@@ -146,7 +134,7 @@ impl<'a> Serving<'a> {
         }
         for number in events.iter().map(|event| event.data.u64()) {
             let Some(Caller { pipe, id, .. }) = self.callers.get_mut(&number) else {
-                self.accept();
+                self.admit();
                 continue;
             };
             let received = pipe.receive(|arrival| match (arrival, *id) {
@@ -171,18 +159,14 @@ impl<'a> Serving<'a> {
         Ok(())
     }
 
-    fn accept(&mut self) {
-        let pipes_max = getrlimit(Resource::Nofile)
-            .current
-            .map_or(PIPES_MAX, |it| PIPES_MAX.min(it / DESCRIPTORS_ONE_IN));
-        for _ in 0..PIPES_MAX {
-            let Ok(pipe) = Pipe::accept(self.listener, self.door) else { return };
+    fn admit(&mut self) {
+        let _ = rustix::io::read(&self.entrance.bell, &mut [0; 8]);
+        for (pipe, _seat) in self.entrance.newcomers.try_iter() {
             self.last_number += 1;
-            let data = EventData::new_u64(self.last_number);
-            if (self.callers.len() as u64) < pipes_max
-                && epoll::add(&self.sockets, &pipe.socket, data, EventFlags::IN).is_ok()
+            if epoll::add(&self.sockets, &pipe.socket, EventData::new_u64(self.last_number), EventFlags::IN)
+                .is_ok()
             {
-                let caller = Caller { pipe, accepted: Instant::now(), id: None, is_blocked: false };
+                let caller = Caller { pipe, _seat, accepted: Instant::now(), id: None, is_blocked: false };
                 self.callers.insert(self.last_number, caller);
             }
         }
