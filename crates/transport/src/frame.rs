@@ -77,18 +77,21 @@ pub struct Stride {
     pub start: usize,
     /// The length of each, which is not zero.
     pub words: usize,
+    /// How many words follow the last. Unlike their count that recurs, and so takes no room.
+    pub rest: usize,
 }
 
 impl Stride {
     /// The key of a response.
     pub fn key(stride: Option<Stride>) -> u64 {
-        stride.map_or(0, |Stride { start, words }| (start as u64) << 32 | (words as u64) << 8)
+        let fitting = stride.filter(|it| it.start.max(it.words).max(it.rest) <= u16::MAX.into());
+        fitting.map_or(0, |Stride { start, words, rest }| (rest << 40 | start << 24 | words << 8) as u64)
     }
 
     #[inline]
     pub fn of(header: Header) -> Option<Stride> {
-        let (start, words) = ((header.key >> 32) as usize, header.key as u32 as usize >> 8);
-        (header.kind == RESPONSE && words > 0).then_some(Stride { start, words })
+        let [words, start, rest] = [8, 24, 40].map(|shift| usize::from((header.key >> shift) as u16));
+        (header.kind == RESPONSE && words > 0).then_some(Stride { start, words, rest })
     }
 }
 

@@ -118,7 +118,7 @@ mod tests {
         };
         let (frames, mut link) = (Vec::from_iter((1..=8).flat_map(request)), Default::default());
         let [first, second] = [(); 2].map(|()| carry(&mut link, &frames));
-        assert!(2 * second < first, "{first}, then {second}");
+        assert!(first - second >= 16 * 6, "{first}, then {second}");
     }
 
     fn any_frame() -> impl Strategy<Value = (Header, Vec<u64>)> {

@@ -107,11 +107,13 @@ impl Header {
     pub const PRIORITY: u64 = 1;
 
     /// The header at the start of `words`, if there are enough of them.
+    #[inline]
     pub fn parse(words: &[u64]) -> Option<Header> {
         words.first_chunk::<HEADER_WORDS>().map(|&words| zerocopy::transmute!(words))
     }
 
     /// The header as it goes on the wire.
+    #[inline]
     pub fn words(self) -> [u64; HEADER_WORDS] {
         zerocopy::transmute!(self)
     }

@@ -17,14 +17,14 @@ pub struct Target {
     pub has_doorbell: bool,
 }
 
-/// Returns the length of the response and its stride, and adds a target for each run of verbs on one region. The region
+/// Returns the length of the response and the stride of the verb with the most records, and adds a target for each run of verbs on one region. The region
 /// to which a verb's pointers lead counts as that of a verb behind it.
 pub fn check(
     body: &[u64],
     registry: &Registry,
     targets: &mut Vec<Target>,
 ) -> Result<(usize, Option<Stride>), Fault> {
-    let (mut response_words, mut stride) = (0usize, None);
+    let (mut response_words, mut most) = (0usize, None);
     for (index, verb) in outbox::parse(body).enumerate() {
         let verb = verb?;
         let id = verb.region;
@@ -52,12 +52,14 @@ pub fn check(
             }
         }
         .map_err(invalid)?;
-        let words = match verb.action {
-            Action::Read { words, .. } => words,
-            Action::Gather(gather) => gather.wanted_words(),
-            Action::Write { .. } | Action::CompareAndSwap { .. } => 0,
+        let (words, count) = match verb.action {
+            Action::Read { words, offsets } => (words, offsets.len()),
+            Action::Gather(gather) => (gather.wanted_words(), gather.count()),
+            Action::Write { .. } | Action::CompareAndSwap { .. } => (0, 0),
         };
-        stride = stride.or((words >= STRIDE_WORDS_MIN).then_some(Stride { start: response_words, words }));
+        if words >= STRIDE_WORDS_MIN && most.is_none_or(|(_, _, most)| most < count) {
+            most = Some((response_words, words, count));
+        }
         response_words = response_words.saturating_add(verb.action.response_words());
         if response_words > BODY_WORDS_MAX {
             return Err(invalid(format!(
@@ -65,6 +67,11 @@ pub fn check(
             )));
         }
     }
+    let stride = most.map(|(start, words, count)| Stride {
+        start,
+        words,
+        rest: response_words - start - words * count,
+    });
     Ok((response_words, stride))
 }
 

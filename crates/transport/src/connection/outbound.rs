@@ -7,6 +7,7 @@ use crate::glossary::Glossary;
 use crate::packing::{self, Templates};
 use farline_verbs::outbox::Header;
 use farline_verbs::{BODY_WORDS_MAX, Fault};
+use std::cell::Cell;
 use std::convert::Infallible;
 use zerocopy::IntoBytes;
 
@@ -21,6 +22,11 @@ const ROUNDING_BITS: u32 = 5;
 const RING_WORDS_MIN: usize = 128;
 /// So many still fit in a frame if packing makes them longer.
 const PACKED_WORDS_MAX: usize = BODY_WORDS_MAX / 2;
+
+thread_local! {
+    /// One for all of a thread's links, so that it stays in the cache.
+    static PACKED: Cell<Vec<u64>> = const { Cell::new(Vec::new()) };
+}
 
 /// How the frames of one write are packed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +66,6 @@ pub struct Outbound {
     fresh_words: usize,
     /// That of the first of them.
     pub(super) place: Place,
-    packed: Vec<u64>,
     /// What the other end has learnt from the packed frames so far.
     learnt: Option<Box<(Glossary, Templates)>>,
     /// Those of the frames that are being packed.
@@ -153,7 +158,7 @@ impl Outbound {
         let (glossary, templates) = &mut **self.learnt.get_or_insert_default();
         self.headers.clear();
         glossary.abbreviate(frames, &mut self.headers);
-        let mut packed = std::mem::take(&mut self.packed);
+        let mut packed = PACKED.take();
         packed.resize(packing::room_words(frames.len()).max(packed.len()), 0);
         let words = templates.pack(frames, &self.headers, &mut packed);
         let header = frame::header(frame::PACKED, 0, frames.len() as u64);
@@ -164,7 +169,7 @@ impl Outbound {
             padding.fill(0);
             Ok::<_, Infallible>(())
         });
-        self.packed = packed;
+        PACKED.set(packed);
     }
 
     pub fn unsent(&self) -> &[u8] {

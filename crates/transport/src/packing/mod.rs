@@ -1,6 +1,6 @@
 //! Leaves out the bytes that the other end can guess, on links where bytes are scarcer than processor time.
 //!
-//! Frames are cut into *rows*, such as a heading or one record. Rows with small and large numbers in the same places are
+//! The records in a response are cut into *rows*, and all else goes in [plain] *blocks*. Rows with small and large numbers in the same places are
 //! of one *kind*, and both ends keep a *template* for each kind that they have met. It says how many low bytes of each word
 //! have ever varied, and only those are sent. This knows no more of records than the agent does.
 //!
@@ -8,13 +8,16 @@
 //! row      its template's number, and the bytes that vary
 //!    or    WIDER, its template's number, lengths, and the bytes that vary from now on
 //!    or    NEW, its count of words less one (4 bits) | echoes (2), lengths, and all but the leading zero bytes
+//! block    BLOCK plus its count of words less one, and its words
 //! lengths  half a byte for each word
 //! ```
 //!
 //! New templates take the numbers in turn. What was tried is in journal/packing.md.
 
+mod plain;
 mod template;
 
+use plain::{BLOCK_WINDOW_BYTES, BLOCK_WORDS};
 pub use template::ROW_WORDS;
 
 use crate::checksum::HEADING_WORDS;
@@ -26,9 +29,11 @@ use foldhash::HashMap;
 use template::{Row, Template, WINDOW_BYTES};
 use zerocopy::IntoBytes;
 
+/// From this code on, each stands for a block of one more word.
+const BLOCK: u8 = WIDER - BLOCK_WORDS as u8;
 const WIDER: u8 = 254;
 const NEW: u8 = 255;
-const TEMPLATES: usize = WIDER as usize;
+const TEMPLATES: usize = BLOCK as usize;
 
 /// What one end of a link knows of the rows that go one way.
 #[derive(Debug, Default)]
@@ -43,7 +48,7 @@ pub struct Templates {
 
 /// The room that [`Templates::pack`] may need for so many words. No row grows by more than three bytes for each.
 pub fn room_words(words: usize) -> usize {
-    words + words / 2 + WINDOW_BYTES / 4
+    words + words / 2 + BLOCK_WINDOW_BYTES / 4
 }
 
 /// The first of `items`, or if there are too few, a copy that has anything behind them.
@@ -53,6 +58,18 @@ fn first_or_padded<'a, T: Copy, const N: usize>(items: &'a [T], padded: &'a mut 
         padded[..items.len()].copy_from_slice(items);
         padded
     })
+}
+
+/// Packs the first so many `words` of `next`, and returns how many bytes they took.
+#[inline(always)]
+fn pack_blocks<S: Simd>(simd: S, next: &[u64], words: usize, room: &mut [u8]) -> usize {
+    let mut end = 0;
+    for start in (0..words).step_by(BLOCK_WORDS) {
+        let count = (words - start).min(BLOCK_WORDS);
+        room[end] = BLOCK + (count - 1) as u8;
+        end += 1 + plain::put(simd, &next[start..], count, &mut room[end + 1..]);
+    }
+    end
 }
 
 /// Has the library of vector instructions find what the processor can do. It would do so under a lock, at its first use.
@@ -82,36 +99,55 @@ impl Templates {
         headers: &[Header],
         room: &mut [u8],
     ) -> usize {
-        let (mut end, mut padded) = (0, [0; ROW_WORDS]);
+        // So many words from the start of `frames` on are yet to be packed as blocks.
+        let (mut end, mut plain_words) = (0, 0);
         for &header in headers {
-            let (mut left, stride) = (HEADING_WORDS + header.body_words as usize, Stride::of(header));
-            let mut run = stride.map_or(left, |stride| HEADING_WORDS + stride.start);
-            // Most records fit the shortest template that one of them has had, which spares finding their kind.
-            let (mut longest, mut is_record, mut usual) = (ROW_WORDS, false, TEMPLATES);
-            while left > 0 {
-                if let (0, Some(stride)) = (run, stride) {
-                    (run, is_record) = (stride.words, true);
-                    // A GATHER leaves a word of each line out.
-                    longest =
-                        ROW_WORDS - if run <= ROW_WORDS || run.is_multiple_of(LINE_WORDS) { 0 } else { 2 };
-                }
-                let words = run.min(left).min(longest);
-                let row = first_or_padded(frames, &mut padded);
-                (frames, run, left) = (&frames[words..], run - words, left - words);
-                if let Some(template) = self.all.get(usual)
-                    && usize::from(template.words) == words
-                    && template.fits(row)
-                {
-                    room[end] = usual as u8;
-                    end += 1 + template.put(simd, row, &mut room[end + 1..]);
-                    continue;
-                }
-                let (number, bytes) = self.pack_by_kind(simd, row, words, &mut room[end..]);
-                if is_record && self.all.get(usual).is_none_or(|usual| bytes <= usual.bytes.into()) {
-                    usual = number;
-                }
-                end += bytes;
+            let words = HEADING_WORDS + header.body_words as usize;
+            let Some(stride) = Stride::of(header).filter(|it| HEADING_WORDS + it.start < words) else {
+                plain_words += words;
+                continue;
+            };
+            let lead = HEADING_WORDS + stride.start;
+            let records_words = (words - lead).saturating_sub(stride.rest);
+            end += pack_blocks(simd, frames, plain_words + lead, &mut room[end..]);
+            frames = &frames[plain_words + lead..];
+            end += self.pack_records(simd, frames, [records_words, stride.words], &mut room[end..]);
+            (frames, plain_words) = (&frames[records_words..], words - lead - records_words);
+        }
+        end + pack_blocks(simd, frames, plain_words, &mut room[end..])
+    }
+
+    /// Packs the first so many words of `next`, which are records of one length. Returns how many bytes they took.
+    #[inline(always)]
+    fn pack_records<S: Simd>(
+        &mut self,
+        simd: S,
+        mut next: &[u64],
+        [mut left, stride]: [usize; 2],
+        room: &mut [u8],
+    ) -> usize {
+        // A GATHER leaves a word of each line out.
+        let longest =
+            ROW_WORDS - if stride <= ROW_WORDS || stride.is_multiple_of(LINE_WORDS) { 0 } else { 2 };
+        // Most rows fit the shortest template that one of them has had, which spares finding their kind.
+        let (mut end, mut run, mut usual, mut padded) = (0, 0, TEMPLATES, [0; ROW_WORDS]);
+        while left > 0 {
+            run = if run == 0 { stride } else { run };
+            let (words, row) = (run.min(left).min(longest), first_or_padded(next, &mut padded));
+            (next, run, left) = (&next[words..], run - words, left - words);
+            if let Some(template) = self.all.get(usual)
+                && usize::from(template.words) == words
+                && template.fits(simd, row)
+            {
+                room[end] = usual as u8;
+                end += 1 + template.put(simd, row, &mut room[end + 1..]);
+                continue;
             }
+            let (number, bytes) = self.pack_by_kind(simd, row, words, &mut room[end..]);
+            if self.all.get(usual).is_none_or(|usual| bytes <= usual.bytes.into()) {
+                usual = number;
+            }
+            end += bytes;
         }
         end
     }
@@ -125,11 +161,17 @@ impl Templates {
         words: usize,
         room: &mut [u8],
     ) -> (usize, usize) {
-        let (row, kind) = template::classify(next, words);
-        let Some(&number) = self.numbers.get(&kind) else { return self.pack_first(simd, row, kind, room) };
+        let kind = template::classify(simd, next, words);
+        let Some(&number) = self.numbers.get(&kind) else {
+            return self.pack_first(simd, template::sent(next, kind), kind, room);
+        };
         let template = &mut self.all[usize::from(number)];
         room[0] = number;
-        let start = if template.fits(next) { 1 } else { template.widen(&row, [WIDER, number], room) };
+        let start = if template.fits(simd, next) {
+            1
+        } else {
+            template.widen(&template::sent(next, kind), [WIDER, number], room)
+        };
         (number.into(), start + template.put(simd, next, &mut room[start..]))
     }
 
@@ -169,8 +211,17 @@ impl Templates {
         room: &mut [u64],
     ) -> Option<()> {
         let (mut packed, mut end, mut padded) = (packed.as_bytes(), 0, [0; WINDOW_BYTES]);
+        let mut padded_block = [0; BLOCK_WINDOW_BYTES];
         while end < words {
             let code = *packed.split_off_first()?;
+            if (BLOCK..WIDER).contains(&code) {
+                let count = usize::from(code - BLOCK) + 1;
+                let room = room.get_mut(end..).filter(|_| count <= words - end)?;
+                packed = packed
+                    .get(plain::take(simd, first_or_padded(packed, &mut padded_block), count, room)..)?;
+                end += count;
+                continue;
+            }
             let template = match code {
                 NEW => self.make(*packed.split_off_first()?),
                 WIDER => self.all.get_mut(usize::from(*packed.split_off_first()?))?,
@@ -217,10 +268,10 @@ mod tests {
                 (random.u64(1..1 << 16), random.u64(1 << 16..1 << 24), random.u64(..));
             [stamp, label, 0, 0, u64::MAX, 0, 0, stamp, check, 0, 5, 0, 0, 0]
         };
-        let stride = Some(Stride { start: 0, words: 14 });
+        let stride = Some(Stride { start: 0, words: 14, rest: 0 });
         let [_, bytes] =
             [(); 2].map(|()| carry(&mut link, stride, &Vec::from_iter((0..1000).flat_map(&mut record))));
-        assert_eq!(bytes, 1000 * (1 + 2 + 3 + 8) + 8);
+        assert_eq!(bytes, 1000 * (1 + 2 + 3 + 8) + 16);
     }
 
     fn any_word() -> impl Strategy<Value = u64> {
@@ -238,7 +289,7 @@ mod tests {
         ) {
             let mut link = are_plainest.map(|it| Templates { level: it.then(Level::baseline), ..Templates::default() });
             for (start, words, mut body, period, noise) in writes {
-                let stride = (words > 0).then_some(Stride { start, words });
+                let stride = (words > 0).then_some(Stride { start, words, rest: period / 2 });
                 carry(&mut link, stride, &body);
                 body.iter_mut().step_by(period).for_each(|word| *word ^= noise & *word >> (noise % 32));
                 carry(&mut link, stride, &body);
@@ -247,7 +298,7 @@ mod tests {
 
         #[test]
         fn garbage_is_refused_or_fills_no_more_than_a_row_for_each_byte(
-            bytes in prop::collection::vec(prop_oneof![0..3u8, WIDER..=NEW, any::<u8>()], 0..400),
+            bytes in prop::collection::vec(prop_oneof![0..3u8, BLOCK..=NEW, any::<u8>()], 0..400),
             words in 0..200usize,
         ) {
             let bytes = [&[NEW], &bytes[..]].concat();

@@ -1,7 +1,7 @@
 //! One template: which bytes of a kind of row vary, and how those are taken out of a row and put back.
 
 use farline_verbs::LINE_WORDS;
-use fearless_simd::{prelude::*, u8x64, u64x8};
+use fearless_simd::{mask8x64, prelude::*, u8x64, u64x8};
 use zerocopy::IntoBytes;
 
 /// The most words in a row, which takes a byte at least.
@@ -15,12 +15,13 @@ pub const WINDOW_BYTES: usize = u8::MAX as usize + 64;
 pub type Row = [u64; ROW_WORDS];
 
 #[derive(Clone, Debug, Default)]
+#[repr(C, align(64))]
 pub struct Template {
     /// With zeros for the bytes that vary.
     constant: Row,
-    /// The bits that vary, and those that do not. Echoes are in neither, nor is what lies beyond the row.
-    varying: Row,
-    fixed: Row,
+    /// A bit for each byte of a line that varies, and for each that does not. Echoes are in neither, nor is what lies beyond the row.
+    varying: [u64; 2],
+    fixed: [u64; 2],
     /// How many bytes of each word vary, where those are among the row's, and how many there are in all.
     lengths: [u8; ROW_WORDS],
     starts: [u8; ROW_WORDS],
@@ -36,6 +37,11 @@ fn echoes_in(row: &Row) -> u8 {
     u8::from(row[ECHO] == row[0]) | u8::from(row[ECHO + 1] == row[0]) << 1
 }
 
+#[inline(always)]
+fn low_bytes(count: u8) -> u64 {
+    !u64::MAX.unbounded_shl(8 * u32::from(count))
+}
+
 /// A bit for each word of a row that is no echo.
 #[inline(always)]
 fn sent_words(words: usize, echoes: u8) -> u64 {
@@ -44,7 +50,7 @@ fn sent_words(words: usize, echoes: u8) -> u64 {
 
 /// The processors whose vectors are a line wide have an instruction for that. Imitating it is slower than going word by word.
 #[inline(always)]
-fn compresses_lines<S: Simd>(_: S) -> bool {
+pub fn compresses_lines<S: Simd>(_: S) -> bool {
     size_of::<S::u8s>() >= 64
 }
 
@@ -53,20 +59,27 @@ fn line<S: Simd>(simd: S, row: &Row, first_word: usize) -> u8x64<S> {
     u64x8::simd_from(simd, row[first_word..].as_chunks::<LINE_WORDS>().0[0]).bitcast()
 }
 
-/// The first so many `words` of `next` with zeros for their echoes, and their kind. Its low byte is their *outline*, as NEW has it.
+/// The kind of the first so many `words` of `next`. Its low byte is their *outline*, as NEW has it.
 #[inline(always)]
-pub fn classify(next: &Row, words: usize) -> (Row, u64) {
-    let (mut row, mut sizes) = (*next, 0);
-    let echoes = if row[0] == 0 { 0 } else { echoes_in(&row) & !(3 << words.saturating_sub(ECHO).min(2)) };
-    let kept = sent_words(words, echoes);
-    for (index, word) in row.iter_mut().enumerate() {
-        *word &= (kept >> index & 1).wrapping_neg();
-        // Exact lengths would make too many kinds to remember.
-        sizes |= (u64::from(*word != 0) + u64::from(*word >> 16 != 0) + u64::from(*word >> 32 != 0))
-            << (2 * index);
+pub fn classify<S: Simd>(simd: S, next: &Row, words: usize) -> u64 {
+    let echoes = if next[0] == 0 { 0 } else { echoes_in(next) & !(3 << words.saturating_sub(ECHO).min(2)) };
+    let [first, second] = [0, LINE_WORDS].map(
+        #[inline(always)]
+        |word| u64x8::simd_from(simd, next[word..].as_chunks::<LINE_WORDS>().0[0]),
+    );
+    // Exact lengths would make too many kinds to remember.
+    let mut kind = 0;
+    for most in [0, u16::MAX.into(), u32::MAX.into()] {
+        let are_larger = first.simd_gt(most).to_bitmask() | second.simd_gt(most).to_bitmask() << LINE_WORDS;
+        kind = kind << ROW_WORDS | are_larger & sent_words(words, echoes);
     }
-    let kind = sizes << 8 | u64::from(echoes) << 4 | (words - 1) as u64;
-    (row, kind)
+    kind << 8 | u64::from(echoes) << 4 | (words - 1) as u64
+}
+
+/// The row of that `kind` with which `next` begins, with zeros for its echoes and for all beyond it.
+pub fn sent(next: &Row, kind: u64) -> Row {
+    let kept = sent_words(usize::from(kind as u8 & 15) + 1, kind as u8 >> 4);
+    std::array::from_fn(|word| next[word] & (kept >> word & 1).wrapping_neg())
 }
 
 impl Template {
@@ -78,9 +91,10 @@ impl Template {
         (self.lengths, self.bytes) = (lengths, 0);
         let sent = sent_words(self.words.into(), self.echoes);
         for (word, length) in lengths.into_iter().enumerate() {
-            self.varying[word] = !u64::MAX.unbounded_shl(8 * u32::from(length));
-            self.fixed[word] = (sent >> word & 1).wrapping_neg() & !self.varying[word];
-            self.constant[word] &= self.fixed[word];
+            let (varying, is_sent) = (!u8::MAX.unbounded_shl(length.into()), sent >> word & 1);
+            self.varying.as_mut_bytes()[word] = varying;
+            self.fixed.as_mut_bytes()[word] = is_sent.wrapping_neg() as u8 & !varying;
+            self.constant[word] &= is_sent.wrapping_neg() & !low_bytes(length);
             self.starts[word] = self.bytes;
             self.bytes += length;
         }
@@ -93,10 +107,10 @@ impl Template {
     }
 
     #[inline(always)]
-    pub fn fits(&self, row: &Row) -> bool {
+    pub fn fits<S: Simd>(&self, simd: S, row: &Row) -> bool {
         let mut surprises = 0;
-        for ((word, constant), fixed) in row.iter().zip(&self.constant).zip(&self.fixed) {
-            surprises |= word & fixed ^ constant;
+        for (word, fixed) in [0, LINE_WORDS].into_iter().zip(self.fixed) {
+            surprises |= line(simd, row, word).simd_ne(line(simd, &self.constant, word)).to_bitmask() & fixed;
         }
         surprises == 0 && self.echoes & !echoes_in(row) == 0
     }
@@ -119,14 +133,18 @@ impl Template {
         Some(())
     }
 
+    #[inline(always)]
+    fn varying_in<S: Simd>(&self, simd: S, first_word: usize) -> mask8x64<S> {
+        mask8x64::from_bitmask(simd, self.varying[first_word / LINE_WORDS])
+    }
+
     /// Writes the bytes that vary, and returns how many there are.
     #[inline(always)]
     pub fn put<S: Simd>(&self, simd: S, row: &Row, room: &mut [u8]) -> usize {
         let room = &mut room[..WINDOW_BYTES];
         if compresses_lines(simd) {
             for word in [0, LINE_WORDS] {
-                let bytes =
-                    simd.compress_u8x64(line(simd, row, word), line(simd, &self.varying, word).simd_ne(0));
+                let bytes = simd.compress_u8x64(line(simd, row, word), self.varying_in(simd, word));
                 bytes.store_slice(&mut room[self.starts[word].into()..][..64]);
             }
         } else {
@@ -144,14 +162,14 @@ impl Template {
         if compresses_lines(simd) {
             for word in [0, LINE_WORDS] {
                 let bytes = u8x64::simd_from(simd, window[self.starts[word].into()..].as_chunks::<64>().0[0]);
-                let varying = simd.expand_u8x64(bytes, line(simd, &self.varying, word).simd_ne(0));
+                let varying = simd.expand_u8x64(bytes, self.varying_in(simd, word));
                 (varying | line(simd, &self.constant, word))
                     .store_slice(row[word..][..LINE_WORDS].as_mut_bytes());
             }
         } else {
             for (index, word) in row.iter_mut().enumerate() {
                 let bytes = window[self.starts[index].into()..].as_chunks().0[0];
-                *word = self.constant[index] | u64::from_le_bytes(bytes) & self.varying[index];
+                *word = self.constant[index] | u64::from_le_bytes(bytes) & low_bytes(self.lengths[index]);
             }
         }
         for bit in 0..2 {
