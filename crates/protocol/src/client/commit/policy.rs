@@ -22,8 +22,6 @@ pub const WAVES_MAX: usize = 64;
 pub const LATE_WAVES_MAX: usize = 1024;
 /// Where a lock may be two words, a request is late if it takes longer than its wave's others by one part in so many.
 pub const LATE_RATIO: u32 = 2;
-/// Its member is asked last until it has answered, and for so long afterwards.
-pub const LATENESS_MEMORY: Duration = Duration::from_millis(400);
 
 /// A reserved lock is kept for so many usual commits, within these bounds. Its read and its caller have that long.
 pub const RESERVED_FOR_COMMITS: u32 = 2;

@@ -20,7 +20,7 @@ use crate::Time;
 use crate::client::closed_bound::ClosedBound;
 use crate::client::context::{Shared, purpose};
 use crate::map::COPIES;
-use crate::model::ids::{CutNumber, MemberIndex, WaveNumber};
+use crate::model::ids::{CutNumber, WaveNumber};
 use crate::model::slot::Lock;
 use farline_verbs::rules::Rule;
 use lockers::Lockers;
@@ -48,8 +48,6 @@ pub struct Waves {
     /// How long all but the stragglers of a wave take.
     usual_trip: Usual,
     lockers: Lockers,
-    /// The members that have answered a late request since it last knew the time.
-    returned: Vec<MemberIndex>,
 }
 
 impl Waves {
@@ -98,7 +96,7 @@ impl Waves {
         let may_lag = view.lagging_max > 0 && Rule::D4.holds();
         wave.lagging = may_lag.then(|| (view.map().sequencer(), ClosedBound::new(view.lagging_max)));
         if view.lagging_max > 0 {
-            self.lockers.weigh(shared.now, view);
+            self.lockers.weigh(view);
         }
         let users = wave.send(sender, holds, &self.lockers);
         // The replicas may be too few to show how far they should be. That matters only once a lock has been missed.
@@ -130,7 +128,7 @@ impl Waves {
     ) -> usize {
         let Some(wave) = self.under_way.iter_mut().rfind(|wave| wave.serial == serial) else { return 0 };
         let (users, returned) = wave.on_response(holds, releases, number, words);
-        self.returned.extend(returned);
+        returned.into_iter().for_each(|member| self.lockers.note_return(member));
         if wave.is_assured {
             self.floors
                 .note(wave.number, wave.lagging.as_ref().map_or(CutNumber(0), |(_, bound)| bound.get()));
@@ -142,7 +140,6 @@ impl Waves {
     /// that have missed for want of a late word.
     pub fn drive(&mut self, shared: &mut Shared, sender: &mut Sender, holds: &mut Holds) -> usize {
         let (now, lagging_max, mut users) = (shared.now, sender.view.lagging_max, 0);
-        self.returned.drain(..).for_each(|member| self.lockers.note_return(member, now));
         for wave in &mut self.under_way {
             if lagging_max > 0 {
                 // As many may be late as may lag. If more are, it is the writer or the whole cluster that is slow.
@@ -175,6 +172,6 @@ impl Waves {
     /// The session has ended, so no response to these is of use.
     pub fn abandon(&mut self) {
         self.spare.append(&mut self.under_way);
-        (self.awaited, self.floors, self.lockers, self.returned) = Default::default();
+        (self.awaited, self.floors, self.lockers) = Default::default();
     }
 }
