@@ -19,7 +19,7 @@ use std::time::Duration;
 
 /// The posts that are left straggle once they are no more than one in so many.
 const STRAGGLERS_ONE_IN: usize = 3;
-/// They are copied when they have taken half as long again as the others, and at least this much longer.
+/// They are copied when they have taken twice as long as the others, and at least this much longer. A copy goes to five machines.
 const STRAGGLING_MARGIN: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,7 +157,7 @@ impl Delivery {
             && self.list.iter().filter(|it| is_awaited(it)).count()
                 <= self.list.len().div_ceil(STRAGGLERS_ONE_IN)
         {
-            self.copy_at = Some(now + ((now - self.began) / 2).max(STRAGGLING_MARGIN));
+            self.copy_at = Some(now + (now - self.began).max(STRAGGLING_MARGIN));
         }
         if self.copy_at.is_some_and(|moment| moment <= now) {
             self.copy_at = Some(Time::MAX);
