@@ -48,8 +48,8 @@ use pace::Pace;
 use pinning::Pinning;
 use policy::{
     ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LINKS_WANTED_FOR, LONE_RECORDS_MAX,
-    LONG_TRIP, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SHORT_READ_TRIES, SLOW_TRIP,
-    SPARE_ROUND_RECORDS_MAX, STALLED_TRIP, pause_after,
+    LONG_TRIP, PLENTY_PER_MEMBER, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SHORT_READ_TRIES,
+    SLOW_TRIP, SPARE_ROUND_RECORDS_MAX, STALLED_TRIP, pause_after,
 };
 use queue::Queue;
 use replicas::Replicas;
@@ -270,7 +270,7 @@ impl Reader {
         }
         while !is_held_back
             && !self.waiting.is_empty()
-            && self.may_start_round(shared)
+            && self.may_start_round(shared, view)
             && shared.is_due(self.paused_until)
         {
             // C7: only the replicas that served in that epoch have saved the slots.
@@ -329,16 +329,17 @@ impl Reader {
     }
 
     /// While a short round is on its first trip, new reads of its state gather, so that messages stay large.
-    /// Only where trips are long is that wait worth a second round, and only where they stall is it worth more.
-    fn may_start_round(&self, shared: &mut Shared) -> bool {
+    /// Only where trips are long is that wait worth a second round. It is worth more only if they stall, or if the messages are large already.
+    fn may_start_round(&self, shared: &mut Shared, view: &View) -> bool {
         let mut short =
             self.rounds.iter().rev().filter(|round| round.is_short_first_trip_for(self.waiting.head()));
+        let are_plenty = self.waiting.reads() >= PLENTY_PER_MEMBER * view.peers.len();
         self.rounds.len() + self.rounds_withheld < ALL_ROUNDS_IN_FLIGHT
-            && self.rounds.iter().filter(|round| !round.is_light()).count() < ROUNDS_IN_FLIGHT
+            && self.rounds.iter().map(Round::halves).sum::<usize>() < 2 * ROUNDS_IN_FLIGHT
             && match (short.next(), short.next()) {
                 (None, _) => true,
-                (Some(round), None) => shared.is_due(round.state.started + LONG_TRIP),
-                (Some(latest), Some(_)) => shared.is_due(latest.state.started + STALLED_TRIP),
+                (Some(latest), Some(_)) if !are_plenty => shared.is_due(latest.state.started + STALLED_TRIP),
+                (Some(latest), _) => shared.is_due(latest.state.started + LONG_TRIP),
             }
     }
 

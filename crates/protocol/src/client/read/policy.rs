@@ -21,6 +21,8 @@ pub const LINKS_WANTED_FOR: Duration = Duration::from_secs(60);
 pub const LONG_READ_WORDS: usize = 1 << 24;
 /// A first trip that has taken this long no longer holds the next round back.
 pub const LONG_TRIP: Duration = Duration::from_millis(6);
+/// With so many waiting reads for each member, nor do any number of them.
+pub const PLENTY_PER_MEMBER: usize = 4;
 /// A trip this long waits for a member that runs only now and then. Under full load, 64 machines stay below it.
 /// Two long trips hold a third back no longer, or a read that was still gathering would miss that member's turn.
 pub const STALLED_TRIP: Duration = Duration::from_millis(150);

@@ -124,6 +124,15 @@ impl Round {
             || (self.contents.reads.is_empty() && records <= ABANDONED_RECORDS_MAX)
     }
 
+    /// For how many halves of a round it counts. One that has only its last few reads left has little on its way.
+    pub fn halves(&self) -> usize {
+        if self.is_light() {
+            0
+        } else {
+            2 - usize::from(EARLY_ONE_IN * self.contents.reads.reads() < self.contents.reads_taken)
+        }
+    }
+
     /// Takes the one short read of the latest state that it is to have.
     pub fn add_lone(&mut self, read: Column, view: &View, replicas: &Replicas, added: &mut Added) {
         let mut asked = Vec::from_iter(self.witnesses.unheard());
