@@ -98,14 +98,20 @@ pub(crate) fn push(
     }
 }
 
-/// Reads the first update in a list of forwarded updates into `steps`, unless it is cut short, and returns
-/// its request id, its errand and how many words it took. Its places have not been checked.
+/// The request id and the errand of the first update in a list of forwarded updates, and the words of its steps, unless it is
+/// cut short. It takes one word more than those.
 #[inline]
-pub(crate) fn first_update(forwarding: &[u64], steps: &mut Vec<Step>) -> Option<(RequestId, Errand, usize)> {
+pub(crate) fn first_update(forwarding: &[u64]) -> Option<(RequestId, Errand, &[u64])> {
     let (&heading, rest) = forwarding.split_first()?;
     let words = rest.get(..heading as usize % (1 << STEP_COUNT_BITS) * STEP_WORDS)?;
-    steps.clear();
-    steps.extend(words.as_chunks().0.iter().map(|&[first, second, operand]| Step {
+    let errand = Errand::ALL[(heading as u32 >> STEP_COUNT_BITS) as usize];
+    Some((RequestId((heading >> 32) as u32), errand, words))
+}
+
+/// The steps in those words. Their places have not been checked.
+#[inline]
+pub(crate) fn steps(words: &[u64]) -> impl ExactSizeIterator<Item = Step> {
+    words.as_chunks().0.iter().map(|&[first, second, operand]| Step {
         place: Place {
             offset: (first >> 24) * LINE_BYTES,
             table: TableId((second >> 32) as u32),
@@ -115,9 +121,7 @@ pub(crate) fn first_update(forwarding: &[u64], steps: &mut Vec<Step>) -> Option<
         operand,
         span: Span(second as u16 & 0x7FFF),
         action: ACTIONS[usize::from((first >> 16) as u8)],
-    }));
-    let errand = Errand::ALL[(heading as u32 >> STEP_COUNT_BITS) as usize];
-    Some((RequestId((heading >> 32) as u32), errand, 1 + words.len()))
+    })
 }
 
 /// The request ids in a list of forwarded updates that this process has made.

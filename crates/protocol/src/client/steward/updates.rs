@@ -64,7 +64,9 @@ impl Updates {
     ) -> Option<()> {
         self.want(engine, now);
         self.offer.filter(|&offer| offer == terms.session || !Rule::S1.holds())?;
-        let (.., form_words) = forwarding::first_update(tail, &mut self.steps)?;
+        let (.., step_words) = forwarding::first_update(tail)?;
+        self.steps.clear();
+        self.steps.extend(forwarding::steps(step_words));
         let is_sound = |step: &Step| {
             !matches!(step.action, Action::Fetch(_)) && step.span.lies_within(step.place.record_words())
         };
@@ -72,7 +74,7 @@ impl Updates {
             return None;
         }
         let (form, records) = self.forms.with(&self.steps, |it| (Arc::clone(it.form), it.places.to_vec()));
-        let (places, operands) = tail[form_words..].split_at_checked(2 * rows * records.len())?;
+        let (places, operands) = tail[1 + step_words.len()..].split_at_checked(2 * rows * records.len())?;
         let view = engine.view.as_ref().filter(|view| checks::is_of(view, history));
         let places = places.as_chunks().0.iter().copied().chain(terms.guard.map(steward::place_to_words));
         if !view.is_some_and(|view| checks::take_places(view, places, &mut self.places)) {

@@ -3,7 +3,7 @@
 //! This runs on the thread that also applies cuts, so it is made cheap for the usual case: a small update
 //! whose locks are all held is decided straight out of the forwarded words. Only one that must wait is copied.
 
-use super::admission::{Admission, SMALL_STEPS_MAX};
+use super::admission::{Admission, Arrival, SMALL_STEPS_MAX};
 use super::blocked::Blocked;
 use super::holdings::Holdings;
 use super::making::{Attempt, Making};
@@ -12,11 +12,12 @@ use super::turns::Turns;
 use crate::model::ids::{Incarnation, RequestId};
 use crate::model::session_outcome::RequestOutcome;
 use crate::model::table::Place;
-use crate::model::update::{STEPS_MAX, Step};
+use crate::model::update::{Outcome, STEPS_MAX, Step};
 use crate::node::busiest;
 use crate::wire::forwarding::{self, Errand, NOTED};
 use crate::wire::inbox::Session;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 /// The outcomes of some batches, by writer.
 pub type Decided = BTreeMap<Session, Vec<RequestOutcome>>;
@@ -24,7 +25,7 @@ pub type Decided = BTreeMap<Session, Vec<RequestOutcome>>;
 #[derive(Debug)]
 struct ForwardedUpdates {
     writer: Session,
-    words: Vec<u64>,
+    words: Arc<Vec<u64>>,
     /// Where its next update begins.
     position: usize,
 }
@@ -67,7 +68,7 @@ pub struct Backlog {
 impl Backlog {
     pub fn push(&mut self, writer: Session, words: Vec<u64>) {
         if !words.is_empty() {
-            self.forwardings.push_back(ForwardedUpdates { writer, words, position: 0 });
+            self.forwardings.push_back(ForwardedUpdates { writer, words: Arc::new(words), position: 0 });
             self.owners.add(writer);
         }
     }
@@ -182,24 +183,29 @@ impl Backlog {
         if update.awaits_turn() || (update.is_bounded && had_all && !batch.has_arbiter()) {
             return false;
         }
-        self.lock_won = self.lock_won || !batch.room.take(update.steps.len());
+        self.lock_won = self.lock_won || !batch.take_room(update.steps.len());
         if self.lock_won {
             return false;
         }
-        match self.attempt(batch, (writer, update.errand), &update.steps, &update.wanted) {
-            Attempt::Over(outcome) => {
-                batch.answer(update.request_id, outcome, decided.entry(writer).or_default())
-            }
+        let outcome = match self.attempt(batch, (writer, update.errand), &update.steps, &update.wanted) {
+            Attempt::Over(outcome) => outcome,
             Attempt::AwaitsArbiter => return false,
             Attempt::OutOfTurn(place) => {
                 update.kept_from = Some(place);
                 return false;
             }
             Attempt::LacksLock => unreachable!("a blocked update keeps the locks that it has won"),
-            Attempt::Malformed => {}
-        }
-        batch.leave(&update.wanted);
+            Attempt::Malformed => {
+                update.wanted.iter().for_each(|&index| batch.holdings.leave(index));
+                self.forget(update);
+                return true;
+            }
+        };
+        batch.answer(update.request_id, outcome, decided.entry(writer).or_default());
         self.forget(update);
+        let steps =
+            if outcome == Outcome::Committed { std::mem::take(&mut update.steps) } else { Vec::new() };
+        batch.conclude(steps, std::mem::take(&mut update.wanted));
         true
     }
 
@@ -228,16 +234,20 @@ impl Backlog {
     ) -> bool {
         let (mut steps, writer) = (Vec::new(), forwarding.writer);
         while let Some((request_id, errand, words)) =
-            forwarding::first_update(&forwarding.words[forwarding.position..], &mut steps)
+            forwarding::first_update(&forwarding.words[forwarding.position..])
         {
-            if !batch.room.take(steps.len()) {
+            let (size, start) = (forwarding::steps(words).len(), forwarding.position + 1);
+            // One that is only queued for admission takes no time yet.
+            if !batch.take_room(if size > SMALL_STEPS_MAX { 0 } else { size }) {
                 return false;
             }
-            forwarding.position += words;
+            forwarding.position = start + words.len();
+            steps.clear();
+            steps.extend(forwarding::steps(words).take(SMALL_STEPS_MAX));
             if busiest::is_sampled(request_id.0) {
                 let runs = steps.chunk_by(|one, next| one.place == next.place);
                 let locked = runs.filter(|run| run.iter().any(Step::needs_lock)).map(|run| run[0].place);
-                self.sampled.extend(locked.take(SMALL_STEPS_MAX));
+                self.sampled.extend(locked);
             }
             if !errand.is_update() {
                 let mut ended = self.withdraw(batch.holdings, |it| it.writer == writer && it.awaits_turn());
@@ -246,20 +256,26 @@ impl Backlog {
                     .extend(ended.into_iter().map(|request_id| RequestOutcome { request_id, answer: NOTED }));
                 self.turns.end(writer, batch.holdings);
             }
-            if errand == Errand::LeaveTurn || steps.len() > STEPS_MAX {
+            if errand == Errand::LeaveTurn || size > STEPS_MAX {
                 continue;
             }
-            if errand == Errand::AwaitTurn || steps.len() > SMALL_STEPS_MAX {
-                let update = Blocked::new(writer, request_id, errand, std::mem::take(&mut steps));
-                self.admission.push(update, self.turns.has(writer));
+            if errand == Errand::AwaitTurn || size > SMALL_STEPS_MAX {
+                let (update, words) =
+                    (Blocked::new(writer, request_id, errand, size), Arc::clone(&forwarding.words));
+                self.admission.push(Arrival { update, words, start }, self.turns.has(writer));
                 self.owners.add(writer);
                 continue;
             }
             match self.attempt(batch, (writer, errand), &steps, &[]) {
-                Attempt::Over(outcome) => batch.answer(request_id, outcome, outcomes),
+                Attempt::Over(outcome) => {
+                    if outcome == Outcome::Committed {
+                        batch.carry_out(&steps);
+                    }
+                    batch.answer(request_id, outcome, outcomes);
+                }
                 Attempt::LacksLock | Attempt::AwaitsArbiter | Attempt::OutOfTurn(_) => {
-                    let mut update = Blocked::new(writer, request_id, errand, steps.clone());
-                    update.ask_for_locks(0..steps.len(), batch.holdings);
+                    let mut update = Blocked::new(writer, request_id, errand, size);
+                    update.add(&steps, batch.holdings);
                     self.awaits_arbiter |= update.is_bounded;
                     self.blocked.push(update);
                     self.owners.add(writer);

@@ -7,7 +7,6 @@ use crate::model::table::Place;
 use crate::model::update::Step;
 use crate::wire::forwarding::Errand;
 use crate::wire::inbox::Session;
-use std::ops::Range;
 
 /// An update that lacks a lock, or waits for the arbiter or for the end of a turn, or else a wait for a turn. The locks that
 /// it has are not let go, so it only ever gains.
@@ -16,6 +15,7 @@ pub struct Blocked {
     pub writer: Session,
     pub request_id: RequestId,
     pub errand: Errand,
+    pub size: usize,
     pub steps: Vec<Step>,
     pub wanted: Vec<HoldingIndex>,
     /// So many of `wanted`, from the start, are held.
@@ -28,10 +28,10 @@ pub struct Blocked {
 }
 
 impl Blocked {
-    pub fn new(writer: Session, request_id: RequestId, errand: Errand, steps: Vec<Step>) -> Blocked {
-        let is_bounded = steps.iter().any(|step| step.action.is_bounded());
-        let (wanted, held, is_let_in, kept_from) = Default::default();
-        Blocked { writer, request_id, errand, steps, wanted, held, is_bounded, is_let_in, kept_from }
+    /// One of so many steps, which it has yet to be given.
+    pub fn new(writer: Session, request_id: RequestId, errand: Errand, size: usize) -> Blocked {
+        let (steps, wanted, held, is_bounded, is_let_in, kept_from) = Default::default();
+        Blocked { writer, request_id, errand, size, steps, wanted, held, is_bounded, is_let_in, kept_from }
     }
 
     pub fn awaits_turn(&self) -> bool {
@@ -42,10 +42,13 @@ impl Blocked {
         self.held == self.wanted.len()
     }
 
-    /// A turn has the locks of all its records, so that no two have a counter in common.
-    pub fn ask_for_locks(&mut self, steps: Range<usize>, holdings: &mut Holdings) {
+    /// Takes its next steps, and asks for their locks. A turn has those of all its records, so that no two have a counter in common.
+    pub fn add(&mut self, steps: &[Step], holdings: &mut Holdings) {
         let needs_all = self.awaits_turn();
-        let locked = self.steps[steps].iter().filter(|step| needs_all || step.needs_lock());
+        self.steps.reserve_exact(self.size - self.steps.len());
+        self.steps.extend_from_slice(steps);
+        self.is_bounded |= steps.iter().any(|step| step.action.is_bounded());
+        let locked = steps.iter().filter(|step| needs_all || step.needs_lock());
         self.wanted.extend(locked.map(|step| holdings.want(step.place)));
     }
 }

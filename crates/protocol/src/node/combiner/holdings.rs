@@ -3,7 +3,7 @@
 //! E13: each word of a lock has its own `pursuit`. The combiner keeps what it wins, and has the lock with most of the words.
 //! It frees words only in a batch, and all that it has of a record at once.
 
-use super::pace::Allowance;
+use super::pace::{Allowance, SLICE};
 use super::pursuit::{HoldingIndex, Pursuit, Reached, Word, Writers};
 use crate::map::Map;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
@@ -13,7 +13,7 @@ use crate::node::context::{Role, Shared, purpose};
 use crate::wire::inbox::Changes;
 use crate::wire::tags::{self, Label};
 use crate::{HashMap, Time};
-use farline_verbs::Outbox;
+use farline_verbs::{Outbox, prefetch_all};
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
@@ -25,9 +25,11 @@ const LINGER: Duration = Duration::from_millis(50);
 pub const FREED_PER_BATCH: usize = 1 << 14;
 /// The most of their slots that the requests to all members fetch at a time. Probes and cuts wait behind that, on the links and
 /// on the node's thread.
-const ASKED_WORDS_MAX: usize = 1 << 18;
+const ASKED_WORDS_MAX: usize = 1 << 16;
 /// But each member may be asked for so much.
-const REQUEST_WORDS_MIN: usize = 1 << 10;
+const REQUEST_WORDS_MIN: usize = 1 << 12;
+/// A vacant holding keeps the room for a slot of up to this size.
+const KEPT_SLOT_WORDS_MAX: usize = 16;
 
 #[derive(Debug)]
 struct Holding {
@@ -60,10 +62,21 @@ impl Holding {
     }
 }
 
+/// Finds holdings by their records. It is in parts that grow one at a time, since to rehash all would hold the node up.
+#[derive(Debug, Default)]
+struct Index([HashMap<Place, HoldingIndex>; 32]);
+
+impl Index {
+    #[inline]
+    fn part_of(place: Place) -> usize {
+        (place.offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 59) as usize
+    }
+}
+
 /// The holdings, which the pursuits name by their indexes.
 #[derive(Debug, Default)]
 struct List {
-    index: HashMap<Place, HoldingIndex>,
+    index: Index,
     all: Vec<Holding>,
     vacant: Vec<HoldingIndex>,
     /// With some word, and with no waiter when they were listed; by what `keep_until` was then.
@@ -71,9 +84,22 @@ struct List {
 }
 
 impl List {
+    /// The holdings of a large update are scattered, and only misses of the cache that are close together overlap.
+    #[inline]
+    fn prefetch(&self, indexes: impl Iterator<Item = HoldingIndex>) {
+        indexes.for_each(|index| prefetch_all(&self.all[index.0 as usize..][..1]));
+    }
+
+    #[inline]
+    fn prefetch_with_slots(&self, indexes: impl Iterator<Item = HoldingIndex> + Clone) {
+        self.prefetch(indexes.clone());
+        let slots = indexes.map(|index| &self.all[index.0 as usize].slot);
+        slots.for_each(|slot| prefetch_all(&slot[..slot.len().min(KEPT_SLOT_WORDS_MAX)]));
+    }
+
     #[inline]
     fn find_or_add(&mut self, place: Place) -> HoldingIndex {
-        *self.index.entry(place).or_insert_with(|| {
+        *self.index.0[Index::part_of(place)].entry(place).or_insert_with(|| {
             let holding = Holding {
                 place,
                 won: Words::NONE,
@@ -95,7 +121,7 @@ impl List {
                         Words::NONE,
                         "two records would share one holding"
                     );
-                    *vacant = holding;
+                    *vacant = Holding { slot: std::mem::take(&mut vacant.slot), ..holding };
                 }
                 None => self.all.push(holding),
             }
@@ -130,8 +156,11 @@ impl List {
 
     fn vacate(&mut self, index: HoldingIndex) {
         let holding = &mut self.all[index.0 as usize];
-        (holding.won, holding.pursued, holding.slot) = Default::default();
-        self.index.remove(&holding.place);
+        (holding.won, holding.pursued) = Default::default();
+        if holding.slot.capacity() > KEPT_SLOT_WORDS_MAX {
+            holding.slot = Vec::new();
+        }
+        self.index.0[Index::part_of(holding.place)].remove(&holding.place);
         self.vacant.push(index);
     }
 
@@ -190,6 +219,23 @@ impl Holdings {
         }
     }
 
+    /// Ahead of many calls that name these.
+    #[inline]
+    pub fn prefetch(&self, indexes: impl Iterator<Item = HoldingIndex>) {
+        self.list.prefetch(indexes);
+    }
+
+    /// The same, with their slots.
+    #[inline]
+    pub fn prefetch_with_slots(&self, indexes: impl Iterator<Item = HoldingIndex> + Clone) {
+        self.list.prefetch_with_slots(indexes);
+    }
+
+    /// Ahead of so many calls of [`want`](Self::want).
+    pub fn prefetch_vacant(&self, count: usize) {
+        self.list.prefetch(self.list.vacant.iter().rev().take(count).copied());
+    }
+
     /// Adds a waiter for a record's lock.
     #[inline]
     pub fn want(&mut self, place: Place) -> HoldingIndex {
@@ -219,7 +265,7 @@ impl Holdings {
 
     #[inline]
     pub fn find_held(&self, place: Place) -> Option<HoldingIndex> {
-        self.list.index.get(&place).copied().filter(|&index| self.is_held(index))
+        self.list.index.0[Index::part_of(place)].get(&place).copied().filter(|&index| self.is_held(index))
     }
 
     /// The copy of a slot whose lock is held.
@@ -315,7 +361,9 @@ impl Holdings {
     pub fn forget_table(&mut self, table: TableId) {
         let List { index, all, idle, .. } = &mut self.list;
         idle.retain(|Reverse((_, index))| all[index.0 as usize].place.table != table);
-        let mut gone = Vec::from_iter(index.iter().filter(|it| it.0.table == table).map(|(_, &index)| index));
+        let mut gone = Vec::from_iter(
+            index.0.iter().flatten().filter(|it| it.0.table == table).map(|(_, &index)| index),
+        );
         gone.sort_unstable();
         gone.into_iter().for_each(|index| self.list.vacate(index));
         self.pursuits.iter_mut().for_each(|(pursuit, _)| pursuit.forget_table(table));
@@ -338,11 +386,15 @@ impl Holdings {
         writers: Writers,
         reached: impl Fn(MemberIndex) -> Reached,
     ) {
-        let mut asked = Vec::new();
+        let (mut asked, mut forgotten) = (Vec::new(), 0);
         self.busy.retain(|&member| {
             let (pursuit, is_busy) = &mut self.pursuits[member.index()];
             pursuit.note(reached(member));
-            while let Some(word) = pursuit.next_freed() {
+            self.list.prefetch(pursuit.freed().take(SLICE - forgotten));
+            while forgotten < SLICE
+                && let Some(word) = pursuit.next_freed()
+            {
+                forgotten += 1;
                 if self.list.goes_on_after(word) {
                     pursuit.seek(word);
                 }
@@ -363,6 +415,7 @@ impl Holdings {
             *is_busy
         });
         self.busy.extend(asked);
+        shared.wake = if forgotten == SLICE { shared.now } else { shared.wake };
     }
 
     /// Returns whether a lock was won.
@@ -370,6 +423,7 @@ impl Holdings {
         let mut has_won = false;
         // It may be of an earlier epoch, which had more members.
         let Some((pursuit, _)) = self.pursuits.get_mut(label.part) else { return false };
+        self.list.prefetch_with_slots(pursuit.asked());
         pursuit.on_response((now, self.mine), label.serial, words, |word, copy| {
             has_won |= self.list.win(word, copy, self.map.lockers(word.place.shard).len());
         });

@@ -1,6 +1,10 @@
 //! Runs one update on the combiner's copies of its records, and puts its changes in the batch that is being made.
+//!
+//! The node's thread must also answer probes and make cuts. So a large update is only decided at once, and the `Rest` of its work is
+//! done a slice at a time. Its batch takes nothing further.
 
 use super::holdings::{FREED_PER_BATCH, Holdings};
+use super::pace::SLICE;
 use super::pursuit::HoldingIndex;
 use crate::Time;
 use crate::model::ids::{BatchNumber, RequestId};
@@ -10,6 +14,19 @@ use crate::model::table::{Place, Shape};
 use crate::model::update::{BatchRoom, Outcome, STEPS_MAX, Step, failed_condition};
 use crate::node::arbiter::{Arbiter, Obstacle};
 use crate::wire::inbox::Changes;
+
+/// What is left to do for an update that has been decided.
+#[derive(Debug)]
+pub struct Rest {
+    /// Its steps if it has committed, with the holding of each one's record, and how many have been carried out.
+    steps: Vec<Step>,
+    found: Vec<Option<HoldingIndex>>,
+    carried_out: usize,
+    locks_several: bool,
+    /// The locks that it has won, and how many it has left.
+    won: Vec<HoldingIndex>,
+    left: usize,
+}
 
 /// The batch that is being made.
 pub struct Making<'a> {
@@ -23,9 +40,11 @@ pub struct Making<'a> {
     pub has_bounded: bool,
     /// What the update in hand has fetched.
     fetched: Vec<u64>,
-    pub room: BatchRoom,
+    room: BatchRoom,
+    pub rest: Option<Rest>,
     /// For each step of the update in hand, its record's holding if that is held.
     found: Vec<Option<HoldingIndex>>,
+    locks_several: bool,
     last_shape: Option<Shape>,
 }
 
@@ -59,9 +78,17 @@ impl<'a> Making<'a> {
             has_bounded: false,
             fetched: Vec::new(),
             room,
+            rest: None,
+            locks_several: false,
             found: Vec::new(),
             last_shape: None,
         }
+    }
+
+    /// Takes room for an update of so many steps, if there is any.
+    #[inline]
+    pub fn take_room(&mut self, steps: usize) -> bool {
+        self.rest.is_none() && self.room.take(steps)
     }
 
     fn exists(&mut self, place: Place) -> bool {
@@ -81,6 +108,7 @@ impl<'a> Making<'a> {
         step.span.lies_within(step.place.record_words()) && self.exists(step.place)
     }
 
+    /// Decides an update. One that commits must be [carried out](Self::carry_out) or [concluded](Self::conclude) before the next.
     /// `won` is empty, or has the holding of each step that needs one. `is_kept` says which records are in another's turn.
     #[inline]
     pub fn attempt(
@@ -119,11 +147,8 @@ impl<'a> Making<'a> {
             return Attempt::OutOfTurn(step.place);
         }
         let is_bounded = steps.iter().any(|step| step.action.is_bounded());
-        let attempt = if is_bounded { self.ask_arbiter(steps) } else { Attempt::Over(Outcome::Committed) };
-        if matches!(attempt, Attempt::Over(Outcome::Committed)) {
-            self.commit(steps, several);
-        }
-        attempt
+        self.locks_several = several;
+        if is_bounded { self.ask_arbiter(steps) } else { Attempt::Over(Outcome::Committed) }
     }
 
     /// The combiner needs no guard, since it has the answer at once. So it can go on with a hot record's next update.
@@ -150,23 +175,50 @@ impl<'a> Making<'a> {
         outcomes.push(RequestOutcome { request_id, answer: outcome.into() });
     }
 
-    /// For an update that had `won` all its locks, and is over. Those of a very large one are freed with its changes, or its
-    /// writer's next update would find them here, and come too.
-    pub fn leave(&mut self, won: &[HoldingIndex]) {
-        for &index in won {
-            if won.len() > FREED_PER_BATCH {
-                self.holdings.leave_for_good(index, self.number, self.changes);
-            } else {
-                self.holdings.leave(index);
+    /// Puts the changes of the update in hand in the batch.
+    #[inline]
+    pub fn carry_out(&mut self, steps: &[Step]) {
+        let found = std::mem::take(&mut self.found);
+        self.commit(steps, &found, self.locks_several);
+        self.found = found;
+    }
+
+    /// The same for one that had to wait, which then leaves the locks that it has `won`. It has no `steps` unless it has committed.
+    pub fn conclude(&mut self, steps: Vec<Step>, won: Vec<HoldingIndex>) {
+        let (found, locks_several) = (std::mem::take(&mut self.found), self.locks_several);
+        self.go_on(Rest { steps, found, carried_out: 0, locks_several, won, left: 0 });
+    }
+
+    /// Does a slice of that, and keeps whatever is left.
+    pub fn go_on(&mut self, mut rest: Rest) {
+        let slice = rest.carried_out..rest.steps.len().min(rest.carried_out + SLICE);
+        rest.carried_out = slice.end;
+        self.holdings.prefetch_with_slots(rest.found[slice.clone()].iter().flatten().copied());
+        self.commit(&rest.steps[slice.clone()], &rest.found[slice], rest.locks_several);
+        if rest.carried_out == rest.steps.len() {
+            self.holdings.prefetch(rest.won[rest.left..].iter().take(SLICE).copied());
+            for &index in rest.won[rest.left..].iter().take(SLICE) {
+                rest.left += 1;
+                // The locks of a very large update are freed with its changes, or its writer's next would find them here, and come too.
+                if rest.won.len() > FREED_PER_BATCH {
+                    self.holdings.leave_for_good(index, self.number, self.changes);
+                } else {
+                    self.holdings.leave(index);
+                }
             }
+        }
+        if rest.carried_out < rest.steps.len() || rest.left < rest.won.len() {
+            self.rest = Some(rest);
+        } else {
+            self.found = rest.found;
         }
     }
 
     #[inline]
-    fn commit(&mut self, steps: &[Step], locks_several: bool) {
+    fn commit(&mut self, steps: &[Step], found: &[Option<HoldingIndex>], locks_several: bool) {
         let mut position = 0;
         for run in steps.chunk_by(|one, next| one.place == next.place) {
-            let held = self.found[position];
+            let held = found[position];
             position += run.len();
             if let Some(index) = held {
                 self.holdings.committed(index, locks_several, self.now);

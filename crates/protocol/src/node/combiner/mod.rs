@@ -36,13 +36,15 @@ use backlog::{Backlog, Decided};
 use closed::Closed;
 use farline_verbs::Outbox;
 use holdings::Holdings;
-use making::Making;
+use making::{Making, Rest};
 use pursuit::Writers;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// Petitions that have waited for a batch of the combiner's then have the bounded counters for so many times as long.
 const PETITIONS_SHARE: u32 = 3;
+/// A writer's small updates never come to so much.
+const LARGE_FORWARDING_WORDS: usize = 1 << 16;
 
 /// A batch that is in no cut yet.
 #[derive(Debug)]
@@ -68,6 +70,10 @@ pub struct Combiner {
     holdings: Holdings,
     changes: Changes,
     posting: VecDeque<Posting>,
+    /// What is left to do before the last of those can be posted, and the row of its places.
+    unfinished: Option<(Rest, Row)>,
+    /// Whether the cut that is being drafted has brought it a large update.
+    has_taken_large: bool,
     courier: Courier,
     last_batch: BatchNumber,
     closed: Closed,
@@ -97,6 +103,8 @@ impl Combiner {
             holdings: Holdings::new(me, role),
             changes: Changes::default(),
             posting: VecDeque::new(),
+            unfinished: None,
+            has_taken_large: false,
             courier: Courier::new(&role.map, COMBINER_ID),
             last_batch: BatchNumber(0),
             closed: Closed::default(),
@@ -113,8 +121,14 @@ impl Combiner {
         }
     }
 
+    /// Whether it takes so many forwarded words now. To check and copy several large updates would hold the cut up.
+    pub fn has_room_for(&self, words: usize) -> bool {
+        words < LARGE_FORWARDING_WORDS || !self.has_taken_large
+    }
+
     /// Takes the updates that a writer forwarded in a batch.
     pub fn take_forwarding(&mut self, writer: Session, forwarding: Vec<u64>) {
+        self.has_taken_large |= forwarding.len() >= LARGE_FORWARDING_WORDS;
         self.backlog.push(writer, forwarding);
     }
 
@@ -152,6 +166,7 @@ impl Combiner {
     /// To be called before a cut's petitions are heard.
     pub fn begin_cut(&mut self) {
         self.backlog.turns.has_kept_petition = false;
+        self.has_taken_large = false;
     }
 
     /// Lets it make one batch of such updates. Among few machines that is usually ready for the next cut, and so holds no petition up.
@@ -250,6 +265,19 @@ impl Combiner {
     /// Makes a batch, if one is due. [`drive`](Self::drive) then posts it.
     pub fn decide(&mut self, shared: &mut Shared, role: &Role, metadata: &Metadata, arbiter: &mut Arbiter) {
         self.backlog.turns.expire(shared, &mut self.holdings);
+        if let Some((rest, row)) = self.unfinished.take() {
+            let mut making = Making::new(
+                self.last_batch,
+                shared.now,
+                metadata,
+                &mut self.holdings,
+                &mut self.changes,
+                None,
+            );
+            making.go_on(rest);
+            self.unfinished = making.rest.map(|rest| (rest, row));
+            return self.post_if_finished(shared, role, row);
+        }
         // While one batch is being posted, updates gather for the next, unless that is full already.
         if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
             && self.last_batch.0 - self.closed.batch.0 < BATCHES_IN_FLIGHT as u64
@@ -276,7 +304,8 @@ impl Combiner {
         let reached = |member| self.closed.reached(behind(member));
         self.holdings.pursue(shared, role, outbox, Writers { standing, running }, reached);
         let me = Session { writer_id: COMBINER_ID, incarnation: self.me };
-        for Posting { delivery, number, serial, .. } in &mut self.posting {
+        let finished = self.posting.len() - usize::from(self.unfinished.is_some());
+        for Posting { delivery, number, serial, .. } in self.posting.range_mut(..finished) {
             let wake = delivery.drive(shared.now, &self.courier, (me, *number), |parcel, fill| {
                 let tag = tags::tag(purpose::POST, *serial, parcel.index());
                 fill(&mut outbox.request(role.peer(parcel.to), role.map.member_key(), tag));
@@ -308,6 +337,7 @@ impl Combiner {
             std::mem::take(&mut self.has_turn).then_some(arbiter),
         );
         let (decided, has_bounded) = (self.backlog.decide(&mut making), making.has_bounded);
+        self.unfinished = making.rest.map(|rest| (rest, row));
         self.last_turn = if has_bounded { shared.now } else { self.last_turn };
         let sample = self.backlog.sampled.drain(..).map(|place| (place.table, place.offset));
         shared.most_contended.note(shared.now, sample);
@@ -318,20 +348,22 @@ impl Combiner {
             return;
         }
         self.last_batch = number;
-        let mut delivery = Delivery::default();
+        let (serial, delivery) = (shared.serials.take(purpose::POST), Delivery::default());
+        self.posting.push_back(Posting { number, serial, delivery, decided, has_bounded, has_edits: false });
+        self.post_if_finished(shared, role, row);
+    }
+
+    fn post_if_finished(&mut self, shared: &mut Shared, role: &Role, row: Row) {
+        if self.unfinished.is_some() {
+            shared.wake = shared.now;
+            return;
+        }
+        let Posting { number, delivery, has_edits, .. } = self.posting.back_mut().expect("it is being made");
         let posts = &mut delivery.posts;
-        posts.encode(&role.map, self.me, number, &self.changes, Enclosures::default());
-        (posts.row, self.last_begun) = (row, shared.now);
-        self.occupancy.note(number, posts);
+        posts.encode(&role.map, self.me, *number, &self.changes, Enclosures::default());
+        (posts.row, self.last_begun, *has_edits) = (row, shared.now, self.changes.has_unguarded_edits());
+        self.occupancy.note(*number, posts);
         self.next_batch = pace::next_batch(shared.now, role, posts.members().count());
         delivery.begin(shared.now);
-        self.posting.push_back(Posting {
-            number,
-            serial: shared.serials.take(purpose::POST),
-            delivery,
-            decided,
-            has_bounded,
-            has_edits: self.changes.has_unguarded_edits(),
-        });
     }
 }

@@ -1,4 +1,4 @@
-//! How often the combiner may call many members. No promise depends on it.
+//! How much the combiner does at a time, and how often it may call many members. No promise depends on it.
 //!
 //! Its requests pass no relay, and each follows the last at once. Among many members that would take all the packets that the
 //! sequencer's machine has to spare. The cuts would then be slow, which sends it more updates.
@@ -8,6 +8,10 @@ use crate::node::context::{Role, Shared};
 use crate::timing::PATIENCE;
 use farline_verbs::sizes::{GRID_MIN, SMALL_MAX};
 use std::time::Duration;
+
+/// So many steps or locks are seen to before the node does its other work. That takes well under a millisecond, so a probe or a cut
+/// that waits for it is not late.
+pub const SLICE: usize = 1 << 10;
 
 /// In a grid, and in a smaller cluster that is still large.
 const PER_REQUEST: Duration = Duration::from_millis(1);

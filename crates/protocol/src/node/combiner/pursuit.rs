@@ -50,8 +50,8 @@ pub struct Writers<'a> {
 #[derive(Clone, Copy, Debug)]
 struct Sought {
     word: Word,
-    /// What the last CAS expected and put in its place, if any has been sent.
-    swap: Option<(Lock, Lock)>,
+    /// What the last CAS expected and put in its place.
+    swap: (Lock, Lock),
     /// What it held when last seen. That hold has stood from `since` to `until` at least.
     found: Lock,
     since: Option<Duration>,
@@ -59,6 +59,10 @@ struct Sought {
 }
 
 impl Sought {
+    fn new(word: Word) -> Sought {
+        Sought { word, swap: Default::default(), found: Lock::FREE, since: None, until: Duration::ZERO }
+    }
+
     /// The CAS that takes or marks it. One that is marked already is only watched.
     fn next_swap(&mut self, mine: Lock, Writers { standing, running }: Writers) -> (Lock, Lock) {
         let found = self.found;
@@ -72,7 +76,9 @@ impl Sought {
 
 #[derive(Debug, Default)]
 pub struct Pursuit {
-    /// Each word that is sought is in one of these three: it needs a CAS, or waits for a poll, or is in the request under way.
+    /// Each word that is sought is in one of these: it has yet to be asked for, needs another CAS, waits for a poll, or is in the
+    /// request under way.
+    unasked: VecDeque<Word>,
     due: VecDeque<Sought>,
     watched: Vec<Sought>,
     asked: Vec<Sought>,
@@ -92,13 +98,7 @@ pub struct Pursuit {
 impl Pursuit {
     #[inline]
     pub fn seek(&mut self, word: Word) {
-        self.due.push_back(Sought {
-            word,
-            swap: None,
-            found: Lock::FREE,
-            since: None,
-            until: Duration::ZERO,
-        });
+        self.unasked.push_back(word);
     }
 
     #[inline]
@@ -108,7 +108,11 @@ impl Pursuit {
 
     /// Whether nothing is to be done here, whatever the member applies.
     pub fn is_idle(&self) -> bool {
-        self.due.is_empty() && self.watched.is_empty() && self.asked.is_empty() && self.leaving.is_empty()
+        !self.has_any_due() && self.watched.is_empty() && self.asked.is_empty() && self.leaving.is_empty()
+    }
+
+    fn has_any_due(&self) -> bool {
+        !(self.unasked.is_empty() && self.due.is_empty())
     }
 
     pub fn note(&mut self, reached: Reached) {
@@ -118,7 +122,20 @@ impl Pursuit {
         }
     }
 
-    /// The next word that this member has freed.
+    /// The holdings of the words in the request under way.
+    pub fn asked(&self) -> impl Iterator<Item = HoldingIndex> + Clone {
+        self.asked.iter().map(|it| it.word.holding)
+    }
+
+    /// Those of the words that this member has freed.
+    pub fn freed(&self) -> impl Iterator<Item = HoldingIndex> {
+        self.leaving
+            .iter()
+            .take_while(|(batch, _)| *batch <= self.reached.batch)
+            .map(|(_, word)| word.holding)
+    }
+
+    /// The next of those words.
     #[inline]
     pub fn next_freed(&mut self) -> Option<Word> {
         self.leaving.pop_front_if(|(batch, _)| *batch <= self.reached.batch).map(|(_, word)| word)
@@ -127,6 +144,7 @@ impl Pursuit {
     pub fn forget_table(&mut self, table: TableId) {
         // The request under way may name it, so its response is not used.
         self.due.extend(self.asked.drain(..));
+        self.unasked.retain(|word| word.place.table != table);
         self.due.retain(|it| it.word.place.table != table);
         self.watched.retain(|it| it.word.place.table != table);
         self.leaving.retain(|(_, word)| word.place.table != table);
@@ -146,26 +164,26 @@ impl Pursuit {
         if !self.asked.is_empty() {
             return false;
         }
-        if !(self.due.is_empty() && self.watched.is_empty()) && shared.is_due(self.next_poll) {
+        if (self.has_any_due() || !self.watched.is_empty()) && shared.is_due(self.next_poll) {
             self.due.extend(self.watched.drain(..));
             self.failed = false;
             self.next_poll = shared.now + POLL_INTERVAL * (1 << self.polls.min(DOUBLINGS_MAX));
             self.polls += 1;
         }
-        !self.failed && !self.due.is_empty()
+        !self.failed && self.has_any_due()
     }
 
     /// Takes the words for the next request, whose slots have about `words_max`, and returns whether there are any. One that has
     /// yet to be asked for is dropped unless it `is_still_sought`. Any other may bear its mark, and would then be handed over.
     pub fn choose(&mut self, words_max: usize, mut is_still_sought: impl FnMut(Word) -> bool) -> bool {
         let mut words = 0;
+        let unasked = std::iter::from_fn(|| self.unasked.pop_front()).filter(|&word| is_still_sought(word));
+        let mut sought = std::iter::from_fn(|| self.due.pop_front()).chain(unasked.map(Sought::new));
         while words < words_max
-            && let Some(sought) = self.due.pop_front()
+            && let Some(sought) = sought.next()
         {
-            if sought.swap.is_some() || is_still_sought(sought.word) {
-                words += sought.word.place.slot_words();
-                self.asked.push(sought);
-            }
+            words += sought.word.place.slot_words();
+            self.asked.push(sought);
         }
         self.asked.sort_by_key(|it| it.word.place.table);
         !self.asked.is_empty()
@@ -175,12 +193,12 @@ impl Pursuit {
     pub fn ask(&mut self, request: &mut WorkRequest, serial: u32, mine: Lock, writers: Writers) {
         // A member that lags frees no word, however promptly its writer has committed.
         (self.serial, self.asked_at) = (serial, self.reached.behind_since.unwrap_or(writers.running));
-        self.asked.iter_mut().for_each(|it| it.swap = Some(it.next_swap(mine, writers)));
+        self.asked.iter_mut().for_each(|it| it.swap = it.next_swap(mine, writers));
         for of_table in self.asked.chunk_by(|one, next| one.word.place.table == next.word.place.table) {
             let place = of_table[0].word.place;
             let region = layout::table_region(place.table);
             for alike in of_table.chunk_by(|one, next| one.swap == next.swap) {
-                let (expected, new) = alike[0].swap.unwrap_or_default();
+                let (expected, new) = alike[0].swap;
                 let offsets = alike.iter().map(|it| it.word.place.offset + LOCK_OFFSET);
                 request.compare_and_swap(region, expected.0, new.0, offsets);
             }
@@ -210,7 +228,7 @@ impl Pursuit {
             let slots;
             (slots, words) = rest.split_at(of_table.len() * slot_words);
             for ((&sought, &found), slot) in of_table.iter().zip(found).zip(slots.chunks_exact(slot_words)) {
-                let (expected, new) = sought.swap.unwrap_or_default();
+                let (expected, new) = sought.swap;
                 let now_holds = if Lock(found) == expected { new } else { Lock(found) };
                 if now_holds == mine {
                     won(sought.word, slot);

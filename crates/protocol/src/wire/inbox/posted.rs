@@ -118,6 +118,10 @@ impl Posted {
         }
     }
 
+    pub fn forwarding_words(self) -> usize {
+        self.heading.forwarding_words
+    }
+
     pub fn forwarding(self, inboxes: &Region) -> Vec<u64> {
         inboxes.settled(self.entries_end(), self.heading.forwarding_words).collect()
     }

@@ -65,6 +65,9 @@ impl Docket {
             let posted = Posted::find(inboxes, writer, batch);
             (self.ready, self.looked_at) = (batch.max(self.ready), batch.max(self.looked_at));
             self.expects_petitions = posted.is_some_and(Posted::has_petition);
+            if posted.is_some_and(|posted| !draft.combiner.has_room_for(posted.forwarding_words())) {
+                return Taken { obstacle: taken.obstacle.or(Some(Obstacle::Waits)), ..taken };
+            }
             let recipients = Recipients::find(control, draft.members, writer, batch);
             if taken.obstacle.is_none() && Rule::R4.holds() {
                 // The next ready line brings them again.
