@@ -7,6 +7,7 @@ use crate::guard::Guard;
 use crate::intake::Sets;
 use crate::late_answers::LateAnswers;
 use crate::results::{AWAITED, IN_FLIGHT_MAX};
+use crate::turn::Crowded;
 use crate::{
     CLUSTER_VARIABLE, Completion, Error, Handover, InHand, Options, Outcome, RecordId, Records, Result,
     Snapshot, Table, Update,
@@ -30,6 +31,7 @@ pub struct Client {
     pub(crate) open_ended_work: Option<InHand>,
     pub(crate) carrying: Carrying,
     pub(crate) late_answers: LateAnswers,
+    pub(crate) crowded: Crowded,
     pub(crate) last_serial: u64,
     /// The operations submitted, less those that `next_completion` has returned.
     pub(crate) untaken: usize,
@@ -105,6 +107,7 @@ impl Client {
             open_ended_work: None,
             carrying: Carrying::default(),
             late_answers: LateAnswers::default(),
+            crowded: Crowded::default(),
             // So that the id of another client's update is never taken for one of its own.
             last_serial: crate::rpc::draw_random() >> 2,
             untaken: 0,

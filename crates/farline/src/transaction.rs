@@ -4,8 +4,8 @@ use crate::in_hand::Deliberation;
 use crate::process::Process;
 use crate::turn::Contest;
 use crate::{
-    Client, Comparison, Deadline, Error, Field, FieldType, Number, Outcome, Receipt, RecordId, Records,
-    Result, Snapshot, Untyped, Update, random,
+    Client, Comparison, Deadline, Error, Field, FieldType, Number, Receipt, RecordId, Records, Result,
+    Snapshot, Untyped, Update, random,
 };
 use farline_protocol::model::update::Step;
 use std::collections::{HashMap, HashSet};
@@ -116,7 +116,7 @@ impl Client {
                 outlived_snapshot = true;
             } else if result.is_err()
                 || !changes
-                || work.wait_for(commit).map_err(|error| contest.explain(error))? == Outcome::Committed
+                || work.wait_for(commit).map_err(|error| contest.explain(error))?
             {
                 return result;
             }

@@ -2,10 +2,11 @@
 
 use crate::{Client, Error, Handover, Outcome, Result, Update};
 use farline_protocol::Time;
+use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{Action, Step};
 use farline_protocol::timing::TURN_MAX;
 use farline_protocol::wire::forwarding::Errand;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 /// One loss may be bad luck, and a turn costs more than a try.
@@ -15,6 +16,18 @@ const OTHERS_SHARE: u32 = 3;
 /// A turn that cannot be given back in this time ends by itself soon after.
 const LEAVING_PATIENCE: Duration = Duration::from_millis(250);
 
+/// A turn for which a transaction has waited so many times as long as it lasted has come after several others.
+const CROWDED_RATIO: u32 = 2;
+
+/// The records at which a client's last transaction has met a queue. The next one would almost surely lose there too, and its tries
+/// would take cuts from those whose turn it is.
+#[derive(Debug, Default)]
+pub(crate) struct Crowded {
+    places: HashSet<Place>,
+    /// That queue may have gone by then.
+    until: Time,
+}
+
 /// How one transaction has fared so far.
 #[derive(Debug, Default)]
 pub(crate) struct Contest {
@@ -23,6 +36,8 @@ pub(crate) struct Contest {
     wanted: Option<Update>,
     /// Since when it has had a turn, or has been asking for one.
     turn: Option<Time>,
+    /// How long it has waited for that.
+    waited: Duration,
     next_turn: Time,
     run_began: Time,
     /// Whether its last run would have outlasted one. That would keep the others waiting in vain.
@@ -33,9 +48,9 @@ impl Contest {
     /// Waits for the transaction's turn, if it is time for one.
     pub fn await_turn(&mut self, client: &mut Client, handover: Handover) -> Result<()> {
         if let Some(wanted) = self.wanted.take() {
-            self.turn = Some(client.connection.now());
+            let asked = *self.turn.insert(client.connection.now());
             _ = client.run_errand(Errand::AwaitTurn, Some(handover), &wanted)?;
-            self.turn = Some(client.connection.now());
+            self.waited = *self.turn.insert(client.connection.now()) - asked;
         }
         Ok(())
     }
@@ -49,18 +64,27 @@ impl Contest {
         self.wanted.is_none()
     }
 
-    pub fn commit(&mut self, client: &mut Client, handover: Handover, update: &Update) -> Result<Outcome> {
+    /// Returns whether the update has committed. If not, the transaction must run again.
+    pub fn commit(&mut self, client: &mut Client, handover: Handover, update: &Update) -> Result<bool> {
         let errand = if self.turn.is_some() { Errand::UpdateInTurn } else { Errand::Update };
         self.is_too_slow = client.connection.now() - self.run_began >= TURN_MAX;
-        let outcome = client.run_errand(errand, Some(handover), update)?;
+        let tested = || update.steps.iter().filter(|step| step.change().is_none()).map(|step| step.place);
+        let Crowded { places, until } = std::mem::take(&mut client.crowded);
+        if self.run_began < until && !self.is_too_slow && tested().any(|place| places.contains(&place)) {
+            self.wanted = Some(records_of(update));
+            return Ok(false);
+        }
+        let has_committed = client.run_errand(errand, Some(handover), update)? == Outcome::Committed;
         let (turn, now) = (self.turn.take(), client.connection.now());
-        if outcome != Outcome::Committed {
+        if !has_committed {
             self.losses += 1;
             self.next_turn = turn.map_or(self.next_turn, |began| now + OTHERS_SHARE * (now - began));
             self.wanted = (self.losses >= LOSSES_BEFORE_TURN && !self.is_too_slow && now >= self.next_turn)
                 .then(|| records_of(update));
+        } else if turn.is_some_and(|began| self.waited > CROWDED_RATIO * (now - began)) {
+            client.crowded = Crowded { places: tested().collect(), until: now + self.waited };
         }
-        Ok(outcome)
+        Ok(has_committed)
     }
 
     /// Whichever step meets the deadline, it is the losses that have taken the time.

@@ -103,7 +103,7 @@ impl Admission {
             left -= steps.len();
             let is_sound = steps.iter().all(|step| batch.is_sound(step));
             if is_sound {
-                batch.holdings.prefetch_vacant(steps.len());
+                batch.holdings.prefetch_to_want(steps.iter().map(|step| step.place));
                 update.add(&steps, batch.holdings);
             }
             if is_sound && update.steps.len() < update.size {

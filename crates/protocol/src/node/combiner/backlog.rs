@@ -221,6 +221,7 @@ impl Backlog {
         // As in L4, nobody keeps a turn while waiting for another's to end.
         if errand == Errand::UpdateInTurn && !matches!(attempt, Attempt::LacksLock | Attempt::AwaitsArbiter) {
             self.turns.end(writer, batch.holdings);
+            batch.shares_locks = false;
         }
         attempt
     }

@@ -3,8 +3,10 @@
 //! E13: each word of a lock has its own `pursuit`. The combiner keeps what it wins, and has the lock with most of the words.
 //! It frees words only in a batch, and all that it has of a record at once.
 
+use super::directory::Directory;
 use super::pace::{Allowance, SLICE};
 use super::pursuit::{HoldingIndex, Pursuit, Reached, Word, Writers};
+use crate::Time;
 use crate::map::Map;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
 use crate::model::slot::{self, Lock, Words};
@@ -12,7 +14,6 @@ use crate::model::table::Place;
 use crate::node::context::{Role, Shared, purpose};
 use crate::wire::inbox::Changes;
 use crate::wire::tags::{self, Label};
-use crate::{HashMap, Time};
 use farline_verbs::{Outbox, prefetch_all};
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
@@ -62,21 +63,10 @@ impl Holding {
     }
 }
 
-/// Finds holdings by their records. It is in parts that grow one at a time, since to rehash all would hold the node up.
-#[derive(Debug, Default)]
-struct Index([HashMap<Place, HoldingIndex>; 32]);
-
-impl Index {
-    #[inline]
-    fn part_of(place: Place) -> usize {
-        (place.offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 59) as usize
-    }
-}
-
 /// The holdings, which the pursuits name by their indexes.
 #[derive(Debug, Default)]
 struct List {
-    index: Index,
+    directory: Directory,
     all: Vec<Holding>,
     vacant: Vec<HoldingIndex>,
     /// With some word, and with no waiter when they were listed; by what `keep_until` was then.
@@ -98,8 +88,13 @@ impl List {
     }
 
     #[inline]
+    fn find(&self, place: Place) -> Option<HoldingIndex> {
+        self.directory.find(place, |index| self.all[index.0 as usize].place)
+    }
+
+    #[inline]
     fn find_or_add(&mut self, place: Place) -> HoldingIndex {
-        *self.index.0[Index::part_of(place)].entry(place).or_insert_with(|| {
+        self.find(place).unwrap_or_else(|| {
             let holding = Holding {
                 place,
                 won: Words::NONE,
@@ -125,6 +120,7 @@ impl List {
                 }
                 None => self.all.push(holding),
             }
+            self.directory.add(place, index);
             index
         })
     }
@@ -160,7 +156,7 @@ impl List {
         if holding.slot.capacity() > KEPT_SLOT_WORDS_MAX {
             holding.slot = Vec::new();
         }
-        self.index.0[Index::part_of(holding.place)].remove(&holding.place);
+        self.directory.remove(holding.place, index);
         self.vacant.push(index);
     }
 
@@ -231,9 +227,10 @@ impl Holdings {
         self.list.prefetch_with_slots(indexes);
     }
 
-    /// Ahead of so many calls of [`want`](Self::want).
-    pub fn prefetch_vacant(&self, count: usize) {
-        self.list.prefetch(self.list.vacant.iter().rev().take(count).copied());
+    /// Ahead of a call of [`want`](Self::want) for each of these.
+    pub fn prefetch_to_want(&self, places: impl ExactSizeIterator<Item = Place>) {
+        self.list.prefetch(self.list.vacant.iter().rev().take(places.len()).copied());
+        places.for_each(|place| self.list.directory.prefetch(place));
     }
 
     /// Adds a waiter for a record's lock.
@@ -265,7 +262,7 @@ impl Holdings {
 
     #[inline]
     pub fn find_held(&self, place: Place) -> Option<HoldingIndex> {
-        self.list.index.0[Index::part_of(place)].get(&place).copied().filter(|&index| self.is_held(index))
+        self.list.find(place).filter(|&index| self.is_held(index))
     }
 
     /// The copy of a slot whose lock is held.
@@ -359,12 +356,10 @@ impl Holdings {
     }
 
     pub fn forget_table(&mut self, table: TableId) {
-        let List { index, all, idle, .. } = &mut self.list;
+        let List { all, idle, .. } = &mut self.list;
         idle.retain(|Reverse((_, index))| all[index.0 as usize].place.table != table);
-        let mut gone = Vec::from_iter(
-            index.0.iter().flatten().filter(|it| it.0.table == table).map(|(_, &index)| index),
-        );
-        gone.sort_unstable();
+        let is_gone = |it: &Holding| it.place.table == table && it.won | it.pursued != Words::NONE;
+        let gone = Vec::from_iter((0..).zip(&*all).filter(|it| is_gone(it.1)).map(|it| HoldingIndex(it.0)));
         gone.into_iter().for_each(|index| self.list.vacate(index));
         self.pursuits.iter_mut().for_each(|(pursuit, _)| pursuit.forget_table(table));
     }
@@ -390,7 +385,10 @@ impl Holdings {
         self.busy.retain(|&member| {
             let (pursuit, is_busy) = &mut self.pursuits[member.index()];
             pursuit.note(reached(member));
-            self.list.prefetch(pursuit.freed().take(SLICE - forgotten));
+            for word in pursuit.freed().take(SLICE - forgotten) {
+                self.list.prefetch([word.holding].into_iter());
+                self.list.directory.prefetch(word.place);
+            }
             while forgotten < SLICE
                 && let Some(word) = pursuit.next_freed()
             {

@@ -22,7 +22,7 @@ pub struct Rest {
     steps: Vec<Step>,
     found: Vec<Option<HoldingIndex>>,
     carried_out: usize,
-    locks_several: bool,
+    shares_locks: bool,
     /// The locks that it has won, and how many it has left.
     won: Vec<HoldingIndex>,
     left: usize,
@@ -44,7 +44,8 @@ pub struct Making<'a> {
     pub rest: Option<Rest>,
     /// For each step of the update in hand, its record's holding if that is held.
     found: Vec<Option<HoldingIndex>>,
-    locks_several: bool,
+    /// Whether that makes its locks worth keeping, as it does if it has several, unless that is in a turn.
+    pub shares_locks: bool,
     last_shape: Option<Shape>,
 }
 
@@ -79,7 +80,7 @@ impl<'a> Making<'a> {
             fetched: Vec::new(),
             room,
             rest: None,
-            locks_several: false,
+            shares_locks: false,
             found: Vec::new(),
             last_shape: None,
         }
@@ -147,7 +148,7 @@ impl<'a> Making<'a> {
             return Attempt::OutOfTurn(step.place);
         }
         let is_bounded = steps.iter().any(|step| step.action.is_bounded());
-        self.locks_several = several;
+        self.shares_locks = several;
         if is_bounded { self.ask_arbiter(steps) } else { Attempt::Over(Outcome::Committed) }
     }
 
@@ -179,14 +180,14 @@ impl<'a> Making<'a> {
     #[inline]
     pub fn carry_out(&mut self, steps: &[Step]) {
         let found = std::mem::take(&mut self.found);
-        self.commit(steps, &found, self.locks_several);
+        self.commit(steps, &found, self.shares_locks);
         self.found = found;
     }
 
     /// The same for one that had to wait, which then leaves the locks that it has `won`. It has no `steps` unless it has committed.
     pub fn conclude(&mut self, steps: Vec<Step>, won: Vec<HoldingIndex>) {
-        let (found, locks_several) = (std::mem::take(&mut self.found), self.locks_several);
-        self.go_on(Rest { steps, found, carried_out: 0, locks_several, won, left: 0 });
+        let (found, shares_locks) = (std::mem::take(&mut self.found), self.shares_locks);
+        self.go_on(Rest { steps, found, carried_out: 0, shares_locks, won, left: 0 });
     }
 
     /// Does a slice of that, and keeps whatever is left.
@@ -194,7 +195,7 @@ impl<'a> Making<'a> {
         let slice = rest.carried_out..rest.steps.len().min(rest.carried_out + SLICE);
         rest.carried_out = slice.end;
         self.holdings.prefetch_with_slots(rest.found[slice.clone()].iter().flatten().copied());
-        self.commit(&rest.steps[slice.clone()], &rest.found[slice], rest.locks_several);
+        self.commit(&rest.steps[slice.clone()], &rest.found[slice], rest.shares_locks);
         if rest.carried_out == rest.steps.len() {
             self.holdings.prefetch(rest.won[rest.left..].iter().take(SLICE).copied());
             for &index in rest.won[rest.left..].iter().take(SLICE) {
@@ -215,13 +216,13 @@ impl<'a> Making<'a> {
     }
 
     #[inline]
-    fn commit(&mut self, steps: &[Step], found: &[Option<HoldingIndex>], locks_several: bool) {
+    fn commit(&mut self, steps: &[Step], found: &[Option<HoldingIndex>], shares_locks: bool) {
         let mut position = 0;
         for run in steps.chunk_by(|one, next| one.place == next.place) {
             let held = found[position];
             position += run.len();
             if let Some(index) = held {
-                self.holdings.committed(index, locks_several, self.now);
+                self.holdings.committed(index, shares_locks, self.now);
             }
             if run.iter().any(|step| step.change().is_some()) {
                 let (record, slot) = match held {

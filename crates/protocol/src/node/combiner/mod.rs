@@ -5,13 +5,14 @@
 //! from batch to batch, so that any number of writers' updates share one hold.
 //!
 //! This file posts its batches. `backlog` decides the updates, one by one in `making`, and `admission` lets the large ones in
-//! by and by. One that must wait is `blocked`. `turns` keeps records for transactions, and `holdings` is its locks. Each
-//! member has a `pursuit` of their words, which goes by the cuts that have `closed`, and `pace` spaces the requests.
+//! by and by. One that must wait is `blocked`. `turns` keeps records for transactions, and `holdings` is its locks, which
+//! the `directory` finds. Each member has a `pursuit` of their words, which goes by the cuts that have `closed`. `pace` spaces the work.
 
 mod admission;
 mod backlog;
 mod blocked;
 mod closed;
+mod directory;
 mod holdings;
 mod making;
 mod pace;

@@ -127,12 +127,9 @@ impl Pursuit {
         self.asked.iter().map(|it| it.word.holding)
     }
 
-    /// Those of the words that this member has freed.
-    pub fn freed(&self) -> impl Iterator<Item = HoldingIndex> {
-        self.leaving
-            .iter()
-            .take_while(|(batch, _)| *batch <= self.reached.batch)
-            .map(|(_, word)| word.holding)
+    /// The words that this member has freed.
+    pub fn freed(&self) -> impl Iterator<Item = Word> {
+        self.leaving.iter().take_while(|(batch, _)| *batch <= self.reached.batch).map(|&(_, word)| word)
     }
 
     /// The next of those words.
