@@ -208,6 +208,11 @@ impl Combiner {
         }
     }
 
+    /// Whether it may well have a batch ready within a trip or two.
+    pub fn expects_a_batch(&self) -> bool {
+        !self.posting.is_empty() || self.backlog.has_news() || self.backlog.turns.writers().next().is_some()
+    }
+
     pub fn has_ready_batch(&self) -> bool {
         self.posting.front().is_some_and(|batch| batch.number <= self.imaged)
     }

@@ -35,10 +35,10 @@ use crate::wire::layout::control;
 use crate::wire::message::{Command, Fence, Response};
 use crate::wire::tags::Label;
 use commands::Commands;
-use draft::Draft;
+use draft::{Aside, Draft};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Outbox, Region};
-use policy::{OPEN_CUTS_MAX, least_cut_interval, overlap_interval};
+use policy::{ASIDE_MAX, OPEN_CUTS_MAX, least_cut_interval, overlap_interval};
 use sessions::Sessions;
 use spreading::Spreading;
 use std::collections::VecDeque;
@@ -78,6 +78,8 @@ pub struct Sequencer {
     issued: Option<Issue>,
     /// No cut is drafted before this.
     next_draft: Time,
+    /// The last draft, if that has been put aside, and until when it may be.
+    aside: Option<(Aside, Time)>,
     overlap_interval: Time,
 }
 
@@ -108,6 +110,7 @@ impl Sequencer {
             settled: None,
             issued: None,
             next_draft: Time::ZERO,
+            aside: None,
             overlap_interval: overlap_interval(role.map.active().count()),
         }
     }
@@ -241,7 +244,9 @@ impl Sequencer {
         self.arbiter.drive(shared, role, outbox, self.settled);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
         self.sessions.imaging.drive(shared, role, outbox);
-        if let Some(moment) = self.draft_from(role, applier).filter(|_| self.combiner.has_ready_batch()) {
+        let has_work =
+            self.combiner.has_ready_batch() || (self.aside.is_some() && !self.combiner.expects_a_batch());
+        if let Some(moment) = self.draft_from(role, applier).filter(|_| has_work) {
             shared.wake = shared.wake.min(moment.max(shared.now));
         }
     }
@@ -280,8 +285,9 @@ impl Sequencer {
 
     /// Drafts the next cut, and opens it if there is any call for one.
     fn open_next(&mut self, shared: &mut Shared, role: &Role) -> Option<OpenCut> {
+        let (aside, aside_until) = self.aside.take().unwrap_or((Aside::default(), shared.now + ASIDE_MAX));
         let mut draft =
-            Draft::new(role, &mut self.metadata, &mut self.combiner, &mut self.arbiter, self.settled);
+            Draft::new(role, &mut self.metadata, &mut self.combiner, &mut self.arbiter, self.settled, aside);
         let is_first = draft.is_first;
         if is_first && let Some(leap) = draft.metadata.leap_to(role.map.epoch.0 / LEAP) {
             draft.record(leap);
@@ -292,6 +298,14 @@ impl Sequencer {
         let owed = self.commands.carry_out_waiting(shared, role, &mut draft, &mut self.sessions);
         self.sessions.end_draft(shared.now, &mut draft);
         receipts::add_to(&mut draft, &role.map, self.issued.take());
+        if owed.is_empty()
+            && draft.may_be_put_aside()
+            && draft.combiner.expects_a_batch()
+            && !shared.is_due(aside_until)
+        {
+            self.aside = Some((draft.put_aside(), aside_until));
+            return None;
+        }
         let cut = draft.finish();
         // The log of earlier epochs can go only when a cut has settled in this one.
         let has_work = is_first || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());

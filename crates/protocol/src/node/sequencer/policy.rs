@@ -15,6 +15,10 @@ const INTERVAL_MAX: Duration = Duration::from_millis(20);
 /// In a grid the sequencer's machine is short of packets, and every writer counts.
 const INTERVAL_PER_WRITER: Duration = Duration::from_micros(100);
 
+/// A draft that changes no record waits for the combiner's next batch for at most so long, and only if it names so few writers.
+pub const ASIDE_MAX: Duration = Duration::from_millis(3);
+pub const ASIDE_WRITERS_MAX: usize = 64;
+
 /// From the beginning of one cut to that of the next.
 pub fn least_cut_interval(writers: usize, members: usize) -> Duration {
     let interval = match members {

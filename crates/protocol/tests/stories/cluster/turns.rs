@@ -152,3 +152,15 @@ fn the_locks_are_free_as_soon_as_the_last_turn_is_over() {
     }
     assert_eq!(rig.client.counters().lock_conflicts, 0);
 }
+
+#[test]
+fn a_commit_in_a_turn_takes_one_cut() {
+    let (mut rig, table) = start(1);
+    take_turn(&mut rig, ONE, &steps(table, [0], &[IS_ZERO]));
+    rig.run(10);
+    let cut = |rig: &Rig| rig.hosts[&1].node.metadata().expect("it is a member").cut.0;
+    let before = cut(&rig);
+    send(&mut rig, ONE, Errand::UpdateInTurn, &steps(table, [0], &[IS_ZERO, ADD]));
+    assert_eq!(outcome_within(&mut rig, ONE, 100), Outcome::Committed);
+    assert_eq!(cut(&rig), before + 1);
+}

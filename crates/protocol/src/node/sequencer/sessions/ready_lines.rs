@@ -5,7 +5,6 @@ use super::petitions::{self, Taken};
 use crate::model::activity::Statistics;
 use crate::model::bounded::TAKEN_RULING_BYTES_MAX;
 use crate::model::ids::{BatchNumber, WriterId};
-use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Event, Metadata};
 use crate::model::stages::StageTimes;
 use crate::node::arbiter::{Arbiter, Obstacle};
@@ -97,7 +96,8 @@ impl Sessions {
             );
             watched.is_put_off = ready > session_outcome.last_batch.0
                 && (would_overtake || has_stood_still() || !self.room.take(writer_id, ready_bytes));
-            let most = if self.is_throttled || watched.is_put_off { 0 } else { BATCHES_IN_FLIGHT as u64 };
+            let most =
+                if self.is_throttled || watched.is_put_off { 0 } else { draft.room_for_batches(writer_id) };
             let (last_batch, has_taken_more) =
                 (session_outcome.last_batch, outcomes_taken > session_outcome.outcomes_taken);
             let wanted = BatchNumber(ready.min(last_batch.0 + most));
