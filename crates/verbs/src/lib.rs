@@ -24,6 +24,7 @@ pub mod outbox;
 mod peers;
 mod region;
 pub mod rules;
+mod scattered;
 pub mod shortage;
 pub mod sizes;
 
@@ -32,6 +33,7 @@ pub use memory::{Key, Memory, RegionId, Registry};
 pub use outbox::{BODY_WORDS_MAX, Fault, Outbox, Peer, Tag, WorkRequest};
 pub use peers::Destination;
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};
+pub use scattered::{HUGE_PAGE_BYTES, Scattered};
 
 /// How long the fabric's timers keep a queue on a path that is down, stalls or crawls, while another works.
 pub const PATH_CHANGE_MAX: std::time::Duration = std::time::Duration::from_millis(1600);

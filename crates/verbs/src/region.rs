@@ -63,7 +63,7 @@ struct Mapping {
     start: u64,
 }
 
-fn map_anonymous(bytes: u64) -> io::Result<MmapMut> {
+pub(crate) fn map_anonymous(bytes: u64) -> io::Result<MmapMut> {
     MmapOptions::new().len(bytes as usize).no_reserve_swap().map_anon()
 }
 
@@ -105,7 +105,7 @@ impl Region {
     /// Reserves address space. Memory is spent only on the parts that are written or touched.
     pub fn new(bytes: u64) -> io::Result<Region> {
         let pages = match bytes {
-            _ if page_bytes() > HUGE_PAGES_UP_TO_PAGE_BYTES => Advice::NoHugePage,
+            _ if !allows_huge_pages() => Advice::NoHugePage,
             HUGE_PAGES_FROM_BYTES.. => Advice::HugePage,
             _ => Advice::Normal,
         };
@@ -184,7 +184,7 @@ impl Region {
 
     fn advise(&self, advice: Advice, range: Range<u64>) {
         for (mapping, part) in self.parts(range) {
-            if page_bytes() <= HUGE_PAGES_UP_TO_PAGE_BYTES {
+            if allows_huge_pages() {
                 // It is rounded out, so two ranges that meet within a small page can share the huge one around that.
                 let (start, bytes) = (part.start - mapping.start, part.end - part.start);
                 let _only_a_hint = mapping.map.advise_range(advice, start as usize, bytes as usize);
@@ -447,6 +447,10 @@ impl Region {
 fn page_bytes() -> u64 {
     // SAFETY: the call takes no pointer and changes nothing.
     unsafe { libc::sysconf(libc::_SC_PAGESIZE) }.try_into().expect("every kernel has a page size")
+}
+
+pub(crate) fn allows_huge_pages() -> bool {
+    page_bytes() <= HUGE_PAGES_UP_TO_PAGE_BYTES
 }
 
 #[inline]

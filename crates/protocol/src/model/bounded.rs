@@ -9,7 +9,6 @@ use crate::model::table::Place;
 use crate::model::update::{Action, Span};
 use farline_verbs::LINE_BYTES;
 use serde::{Deserialize, Serialize};
-use std::ops::IndexMut;
 use std::sync::{Arc, Mutex, PoisonError};
 
 /// The most steps of one update that concern bounded counters. It keeps a batch within its place in an inbox.
@@ -142,11 +141,8 @@ pub struct Term {
 }
 
 /// The number of the first bound among an update's `terms` that is false.
-#[inline]
-pub fn false_bound(
-    terms: impl Iterator<Item = Term>,
-    values: &impl IndexMut<usize, Output = u64>,
-) -> Option<usize> {
+#[inline(always)]
+pub fn false_bound(terms: impl Iterator<Item = Term>, values: &[u64]) -> Option<usize> {
     let mut verdicts = terms.filter_map(|Term { cell, span, action, operand }| match action {
         Action::Bound(comparison, by) => {
             Some(comparison.accepts(by.compare(span, values[cell], span.narrowed(operand))))
@@ -157,12 +153,8 @@ pub fn false_bound(
 }
 
 /// Makes the changes among an update's `terms`, and tells what each of its fetches has found.
-#[inline]
-pub fn carry_out(
-    terms: impl Iterator<Item = Term>,
-    values: &mut impl IndexMut<usize, Output = u64>,
-    mut tell: impl FnMut(u64),
-) {
+#[inline(always)]
+pub fn carry_out(terms: impl Iterator<Item = Term>, values: &mut [u64], mut tell: impl FnMut(u64)) {
     for Term { cell, span, action, operand } in terms {
         if let Action::Bounded(change) | Action::Fetch(change) = action {
             let value = &mut values[cell];

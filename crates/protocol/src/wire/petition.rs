@@ -54,13 +54,8 @@ impl From<SentColumn> for Column {
 
 impl Column {
     #[inline]
-    pub fn as_slice(&self) -> &[i64] {
-        &self.0
-    }
-
-    #[inline]
-    pub fn numbers(&self) -> impl Iterator<Item = u64> {
-        self.0.iter().map(|&number| number as u64)
+    pub fn numbers(&self) -> &[u64] {
+        zerocopy::transmute_ref!(self.0.as_slice())
     }
 
     #[inline]

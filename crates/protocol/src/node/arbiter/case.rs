@@ -4,14 +4,16 @@
 
 use super::values::Cell;
 use crate::model::bounded::{self, Guard, Ruling, Term};
-use crate::model::ids::CutNumber;
+use crate::model::ids::{CutNumber, TableId};
+use crate::model::update::Span;
 use crate::wire::petition::{Petition, Run};
 use farline_verbs::prefetch_all;
 use farline_verbs::rules::Rule;
 use smallvec::SmallVec;
+use std::ops::Range;
 
 /// The values of so many updates are prefetched together.
-const PREFETCH_BURST: usize = 32;
+const PREFETCH_BURST: usize = 128;
 
 /// A petition that has yet to be heard.
 #[derive(Debug)]
@@ -38,17 +40,18 @@ pub struct Heard {
 }
 
 /// One step of a run, with its two columns. The last item of each stands for all that follow.
+#[derive(Clone, Copy)]
 struct Columns<'a> {
     term: Term,
     cells: &'a [Cell],
-    operands: &'a [i64],
+    operands: &'a [u64],
 }
 
 impl Columns<'_> {
     #[inline(always)]
     fn term(&self, update: usize) -> Term {
         let cell = self.cells[update.min(self.cells.len() - 1)].index();
-        Term { cell, operand: self.operands[update.min(self.operands.len() - 1)] as u64, ..self.term }
+        Term { cell, operand: self.operands[update.min(self.operands.len() - 1)], ..self.term }
     }
 }
 
@@ -57,14 +60,21 @@ impl Case {
         Case { petition, cells: Vec::new(), lacking: Vec::new(), found_at: None, wanted_until: 0 }
     }
 
+    /// The fields and the lines of its counters, in the order of their cells.
+    pub(super) fn counters(&self) -> impl Iterator<Item = (TableId, Span, &[u64])> {
+        let asked = self.petition.asked.iter().map(|it| (it.table, it.span, std::slice::from_ref(&it.line)));
+        let of_runs = self.petition.runs.iter().flat_map(|run| &run.counters);
+        asked.chain(of_runs.map(|it| (it.table, it.span, it.lines.numbers())))
+    }
+
     /// Decides its updates, in order. It must have all its cells among the `values`.
-    pub(super) fn hear(&self, values: &mut Vec<u64>) -> Heard {
+    pub(super) fn hear(&self, values: &mut [u64]) -> Heard {
         let (asked, mut cells) = self.cells.split_at(self.petition.asked.len());
         let (mut heard, mut bits) = (Heard::default(), 0);
         heard.ruling.unreported = self.petition.unreported;
         heard.ruling.values.extend(asked.iter().map(|cell| values[cell.index()]));
         for run @ Run { updates, counters, steps } in &self.petition.runs {
-            let own_cells = counters.iter().map(|it| cells.split_off(..it.lines.as_slice().len()));
+            let own_cells = counters.iter().map(|it| cells.split_off(..it.lines.numbers().len()));
             let cells = SmallVec::<[_; 4]>::from_iter(own_cells.map(Option::unwrap_or_default));
             let (mut bounds, mut changes) = <(SmallVec<[_; 4]>, SmallVec<[_; 4]>)>::default();
             for step in steps {
@@ -75,31 +85,49 @@ impl Case {
                     operand: 0,
                 };
                 let columns =
-                    Columns { term, cells: cells[step.counter as usize], operands: step.operands.as_slice() };
+                    Columns { term, cells: cells[step.counter as usize], operands: step.operands.numbers() };
                 if step.is_bound() { bounds.push(columns) } else { changes.push(columns) }
             }
-            let (bounds, changes, guard_bits) = (&bounds[..], &changes[..], run.guard_bits());
-            let prefetch = |values: &[u64], first: usize| {
-                let burst = cells.iter().flat_map(|cells| cells.iter().skip(first).take(PREFETCH_BURST));
-                burst.for_each(|cell| prefetch_all(&values[cell.index()..][..1]));
-            };
-            prefetch(values, 0);
-            for update in 0..*updates as usize {
-                if update.is_multiple_of(PREFETCH_BURST) {
-                    prefetch(values, update + PREFETCH_BURST);
+            let guard_bits = run.guard_bits();
+            for first in (0..*updates as usize).step_by(PREFETCH_BURST) {
+                let burst = first..(first + PREFETCH_BURST).min(*updates as usize);
+                for cells in &cells {
+                    let cells = cells.iter().skip(first).take(PREFETCH_BURST);
+                    cells.for_each(|cell| prefetch_all(&values[cell.index()..][..1]));
                 }
-                let false_bound = bounded::false_bound(bounds.iter().map(|it| it.term(update)), values);
-                if let Some(bound) = false_bound {
-                    heard.ruling.refusals.add(Guard(bits as u16 + 1), bound);
+                let refuse = |update: usize, bound| {
+                    heard.ruling.refusals.add(Guard((bits + update * guard_bits) as u16 + 1), bound);
                     heard.refused += 1;
+                };
+                // The loops over the steps are unrolled for a move with a limit, or a transfer with a floor.
+                match (&bounds[..], &changes[..]) {
+                    (&[bound], &[one, other]) => decide(burst, &[bound], &[one, other], values, refuse),
+                    (bounds, changes) => decide(burst, bounds, changes, values, refuse),
                 }
-                if false_bound.is_none() || !Rule::B1.holds() {
-                    bounded::carry_out(changes.iter().map(|it| it.term(update)), values, |_| {});
-                }
-                bits += guard_bits;
             }
+            bits += *updates as usize * guard_bits;
             heard.guarded += if guard_bits > 0 { u64::from(*updates) } else { 0 };
         }
         heard
+    }
+}
+
+/// Decides these `updates` of a run, and names the false bound of each that it has to `refuse`.
+#[inline(always)]
+fn decide(
+    updates: Range<usize>,
+    bounds: &[Columns],
+    changes: &[Columns],
+    values: &mut [u64],
+    mut refuse: impl FnMut(usize, usize),
+) {
+    for update in updates {
+        let false_bound = bounded::false_bound(bounds.iter().map(|it| it.term(update)), values);
+        if let Some(bound) = false_bound {
+            refuse(update, bound);
+        }
+        if false_bound.is_none() || !Rule::B1.holds() {
+            bounded::carry_out(changes.iter().map(|it| it.term(update)), values, |_| {});
+        }
     }
 }

@@ -6,6 +6,7 @@
 //! costs no memory here.
 //!
 //! Nearly all its work is done ahead of the cut, in small steps: a `case` is parsed, and has its values found or read.
+//! The search for them changes nothing, so other threads can make it.
 
 mod case;
 mod lookups;
@@ -22,7 +23,6 @@ use crate::model::metadata::Metadata;
 use crate::model::table::Place;
 use crate::model::update::{Outcome, Span, Step, bounds};
 use crate::node::context::{Role, Shared};
-use crate::wire::petition::RunCounter;
 use crate::wire::tags::Label;
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Outbox};
@@ -62,8 +62,7 @@ pub struct Arbiter {
     /// The fields that have been named, which are numbered from 1.
     fields: Vec<(TableId, Span)>,
     field_numbers: HashMap<(TableId, Span), u64>,
-    /// Those of the counters in hand.
-    keys: Vec<u64>,
+    /// Those of the combiner's update in hand.
     cells: Vec<Cell>,
 }
 
@@ -80,7 +79,6 @@ impl Arbiter {
             last_blind: CutNumber(0),
             fields: Vec::new(),
             field_numbers: HashMap::default(),
-            keys: Vec::new(),
             cells: Vec::new(),
         }
     }
@@ -163,19 +161,46 @@ impl Arbiter {
         if self.has_found_cells(case) {
             return Ok(());
         }
-        let Case { petition, cells, lacking, found_at, wanted_until } = case;
-        *found_at = None;
-        self.keys.clear();
-        for &Counter { table, line, span } in &petition.asked {
-            self.add_keys(table, span, [line].into_iter())?;
+        case.counters().for_each(|(table, span, _)| self.name_field(table, span));
+        self.search(case).ok_or(Obstacle::Malformed)?;
+        self.ask(metadata, case)
+    }
+
+    /// Finds most of the cells of a petition that has just been parsed. [`ask_ahead`](Self::ask_ahead) must follow before anything
+    /// else changes here. Whatever is in the way of either is found again when it is to be heard.
+    pub fn search_ahead(&self, case: &mut Case) {
+        if !case.petition.is_blind() {
+            self.search(case);
         }
-        for RunCounter { table, span, lines } in petition.runs.iter().flat_map(|run| &run.counters) {
-            self.add_keys(*table, *span, lines.numbers())?;
+    }
+
+    /// Finds the rest, or has their values read.
+    pub fn ask_ahead(&mut self, metadata: &Metadata, case: &mut Case) {
+        if case.found_at.is_some() {
+            _ = self.ask(metadata, case);
         }
-        self.find_cells(metadata, petition.is_blind(), cells, lacking)?;
-        *wanted_until = self.wanted_earlier + self.wanted.len() as u64;
-        *found_at = Some((self.generation, self.values.clock.now));
-        if lacking.is_empty() { Ok(()) } else { Err(Obstacle::Waits) }
+    }
+
+    /// `None` means that some counter has no key.
+    fn search(&self, case: &mut Case) -> Option<()> {
+        let (mut cells, mut lacking) = (std::mem::take(&mut case.cells), Vec::new());
+        case.found_at = None;
+        cells.clear();
+        cells.reserve(case.counters().map(|(.., lines)| lines.len()).sum());
+        let is_blind = case.petition.is_blind();
+        for (table, span, lines) in case.counters() {
+            self.values.search(self.keys(table, span, lines)?, is_blind, &mut cells, &mut lacking);
+        }
+        (case.cells, case.lacking) = (cells, lacking);
+        case.found_at = Some((self.generation, self.values.clock.now));
+        Some(())
+    }
+
+    fn ask(&mut self, metadata: &Metadata, case: &mut Case) -> Result<(), Obstacle> {
+        let result = self.find_lacking(metadata, &mut case.cells, &mut case.lacking);
+        case.wanted_until = self.wanted_earlier + self.wanted.len() as u64;
+        case.found_at.take_if(|_| result == Err(Obstacle::Malformed));
+        result
     }
 
     /// Gives a case the cells of the values that have come since it was prepared, and returns whether one is still being read.
@@ -215,17 +240,18 @@ impl Arbiter {
         tell: impl FnMut(u64),
     ) -> Result<Outcome, Obstacle> {
         let own = steps.iter().filter(|step| step.action.is_bounded());
-        self.keys.clear();
-        for Counter { table, line, span } in own.clone().map(|step| Counter::at(step.place, step.span)) {
-            self.add_keys(table, span, [line].into_iter())?;
-        }
         let (mut cells, mut lacking) = (std::mem::take(&mut self.cells), Vec::new());
-        let result = self.find_cells(metadata, false, &mut cells, &mut lacking);
+        cells.clear();
+        for Counter { table, line, span } in own.clone().map(|step| Counter::at(step.place, step.span)) {
+            self.name_field(table, span);
+            let key =
+                self.keys(table, span, &[line]).and_then(|mut it| it.next()).ok_or(Obstacle::Malformed)?;
+            lacking.push((cells.len() as u32, key));
+            cells.push(Cell::default());
+        }
+        let result = self.find_lacking(metadata, &mut cells, &mut lacking);
         self.cells = cells;
         result?;
-        if !lacking.is_empty() {
-            return Err(Obstacle::Waits);
-        }
         let terms = own.zip(&self.cells).map(|(&Step { span, action, operand, .. }, &cell)| Term {
             cell: cell.index(),
             span,
@@ -240,50 +266,56 @@ impl Arbiter {
         Ok(Outcome::Committed)
     }
 
-    fn add_keys(
-        &mut self,
-        table: TableId,
-        span: Span,
-        lines: impl Iterator<Item = u64>,
-    ) -> Result<(), Obstacle> {
-        let field = *self.field_numbers.entry((table, span)).or_insert_with(|| {
+    fn name_field(&mut self, table: TableId, span: Span) {
+        self.field_numbers.entry((table, span)).or_insert_with(|| {
             self.fields.push((table, span));
             self.fields.len() as u64
         });
-        let mut all_bits = 0;
-        self.keys.extend(lines.inspect(|line| all_bits |= line).map(|line| field << LINE_BITS | line));
-        let fit = all_bits >> LINE_BITS == 0 && field >> (KEY_BITS - LINE_BITS) == 0;
-        if fit { Ok(()) } else { Err(Obstacle::Malformed) }
     }
 
-    /// Finds a cell for each of the keys in hand, or notes that it is `lacking`.
-    fn find_cells(
+    /// Those of the counters on these lines, if their field has been named and they all fit.
+    #[inline]
+    fn keys<'a>(
+        &self,
+        table: TableId,
+        span: Span,
+        lines: &'a [u64],
+    ) -> Option<impl Iterator<Item = u64> + use<'a>> {
+        let field = *self.field_numbers.get(&(table, span))?;
+        let all_bits = lines.iter().fold(0, |all, line| all | line);
+        let fit = all_bits >> LINE_BITS == 0 && field >> (KEY_BITS - LINE_BITS) == 0;
+        fit.then(|| lines.iter().map(move |line| field << LINE_BITS | line))
+    }
+
+    /// Finds the cells that a search has left `lacking`, and wants the values that are neither here nor being read.
+    fn find_lacking(
         &mut self,
         metadata: &Metadata,
-        is_blind: bool,
-        cells: &mut Vec<Cell>,
+        cells: &mut [Cell],
         lacking: &mut Vec<(u32, u64)>,
     ) -> Result<(), Obstacle> {
-        cells.clear();
-        cells.resize(self.keys.len(), Cell::default());
-        lacking.clear();
-        for (index, &key) in self.keys.iter().enumerate() {
-            self.values.prefetch_if_due(index, self.keys[index..].iter().copied());
+        let mut left = 0;
+        for index in 0..lacking.len() {
+            self.values.prefetch_if_due(index, lacking[index..].iter().map(|it| it.1));
+            let (position, key) = lacking[index];
             match self.values.find(key) {
-                Found::Cell(cell) => cells[index] = cell,
-                Found::Awaited => lacking.push((index as u32, key)),
-                Found::Nothing if is_blind => {}
+                Found::Cell(cell) => {
+                    cells[position as usize] = cell;
+                    continue;
+                }
+                Found::Awaited => {}
                 Found::Nothing => {
                     let (table, span) = self.fields[(key >> LINE_BITS) as usize - 1];
                     let place = place_at(metadata, table, key % (1 << LINE_BITS) * LINE_BYTES);
                     let place =
                         place.filter(|it| span.lies_within(it.record_words())).ok_or(Obstacle::Malformed)?;
                     self.wanted.push_back(Lookup { key, place, span, tries: 0 });
-                    lacking.push((index as u32, key));
                 }
             }
+            (lacking[left], left) = ((position, key), left + 1);
         }
-        Ok(())
+        lacking.truncate(left);
+        if left == 0 { Ok(()) } else { Err(Obstacle::Waits) }
     }
 }
 

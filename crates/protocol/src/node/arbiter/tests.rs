@@ -157,9 +157,28 @@ fn a_petition_that_was_prepared_long_ago_finds_its_cells_again() {
         arbiter.note_progress(CutNumber(cut), CutNumber(cut - 1));
         learn(&mut arbiter, &mut petition([[(cut, BELOW, 5)]]), 9);
     }
-    assert!(arbiter.values.numbers.len() < 30 && !arbiter.values.numbers.contains(&4));
+    assert!(arbiter.values.cell_count < 30 && !arbiter.values.numbers.contains(&4));
     learn(&mut arbiter, &mut early, 4);
     assert_eq!(arbiter.hear(&metadata, &mut early, CutNumber(100)).unwrap().refused, 0);
+}
+
+/// A sweep leaves every entry unused, and a search cannot change that.
+#[test]
+fn a_counter_that_is_only_ever_found_ahead_is_not_forgotten() {
+    let (mut arbiter, metadata) = (Arbiter::new(8), metadata());
+    _ = arbiter.prepare(&metadata, &mut petition([[(0, BELOW, 5)]]));
+    arbiter.await_some();
+    answer_lookups(&mut arbiter, 4);
+    for cut in 1..100 {
+        arbiter.note_progress(CutNumber(cut), CutNumber(cut - 1));
+        let mut case = petition([[(0, BELOW, 5), (cut, ADD, 1)]]);
+        arbiter.search_ahead(&mut case);
+        arbiter.ask_ahead(&metadata, &mut case);
+        arbiter.await_some();
+        assert_eq!(arbiter.lookups.held.len(), 1);
+        answer_lookups(&mut arbiter, 4);
+        assert_eq!(arbiter.hear(&metadata, &mut case, CutNumber(cut)).unwrap().refused, 0);
+    }
 }
 
 #[test]

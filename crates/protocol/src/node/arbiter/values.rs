@@ -3,30 +3,36 @@
 //! Each value has a *cell*, which stays where it is. So a petition can have its cells found long before it is heard, and to hear it
 //! takes no search. Cells are given out in order of first use, which keeps most of the busy ones together in the cache.
 //!
-//! A hash table finds the cells, and its lookups can be prefetched. Its segments grow and forget one at a time, since to rebuild
-//! 20 million entries at once would hold a cut up for a second.
+//! A hash table finds the cells. A search of it changes nothing, so several threads can make theirs at once. Its segments grow, split
+//! and forget one at a time, since to rebuild 20 million entries at once would hold a cut up for a second. A full one has one huge page.
 
 use crate::model::ids::CutNumber;
-use farline_verbs::prefetch_all;
 use farline_verbs::rules::Rule;
+use farline_verbs::{HUGE_PAGE_BYTES, Scattered, prefetch_all};
 use foldhash::quality::FixedState;
+use smallvec::SmallVec;
 use std::hash::BuildHasher;
+use std::ops::Range;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// A key has so many bits, and is not zero.
 pub const KEY_BITS: u32 = 62;
 const IS_KNOWN: u64 = 1 << KEY_BITS;
 /// Since its segment was last swept.
 const IS_USED: u64 = 2 << KEY_BITS;
-/// About the most entries of one segment, which take a millisecond or two to rebuild.
-const SEGMENT_ENTRIES: usize = 1 << 16;
-/// Entries are prefetched in bursts of this many, since only misses in the TLB that are close together overlap.
-const PREFETCH_BURST: usize = 32;
+/// The places in a huge page, and how many entries they take. Those are rebuilt in a millisecond or two.
+const SEGMENT_PLACES: usize = HUGE_PAGE_BYTES.div_ceil(size_of::<Entry>());
+const SEGMENT_ENTRIES: usize = SEGMENT_PLACES / 3 * 2 - 1;
+/// Entries are prefetched in bursts of this many, since only misses that are close together overlap.
+const PREFETCH_BURST: usize = 128;
+/// The cells grow by so many times, so that they are never copied once they are many. Only those in use take memory.
+const CELLS_GROWTH: usize = 1 << 9;
 
 /// For so many cuts a cell may be used once it has been found. A table of only a few values must forget sooner.
 const CELL_LIFETIME_CUTS: u64 = 32;
 
 /// Where one value is. What is put in the default one is lost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 pub struct Cell(u32);
 
 impl Cell {
@@ -36,7 +42,7 @@ impl Cell {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C, packed(4))]
 struct Entry {
     /// With the flags above it.
@@ -53,54 +59,52 @@ impl Entry {
 
 #[derive(Debug)]
 struct Segment {
-    entries: Vec<Entry>,
+    entries: Scattered<Entry>,
+    /// Its part of the directory.
+    range: Range<usize>,
     /// How many more it takes before it is rebuilt.
     room: usize,
     /// The clock's `now` at its last sweep.
     swept: CutNumber,
 }
 
+#[inline]
+fn home(entries: &[Entry], hash: u64) -> usize {
+    ((u64::from(hash as u32) * entries.len() as u64) >> 32) as usize
+}
+
+/// Where the key is, or else the vacant entry that it would take.
+#[inline]
+fn search_from(entries: &[Entry], mut position: usize, key: u64) -> usize {
+    while ![0, key].contains(&entries[position].key()) {
+        position = if position + 1 == entries.len() { 0 } else { position + 1 };
+    }
+    position
+}
+
 impl Segment {
-    fn with_room(room: usize, swept: CutNumber) -> Segment {
-        Segment { entries: vec![Entry::default(); room + room / 2 + 1], room, swept }
-    }
-
     #[inline]
-    fn home(&self, hash: u64) -> usize {
-        ((u64::from(hash as u32) * self.entries.len() as u64) >> 32) as usize
-    }
-
-    /// Where the key is, or else the vacant entry that it would take.
-    #[inline]
-    fn search(&self, hash: u64, key: u64) -> usize {
-        let mut position = self.home(hash);
-        while ![0, key].contains(&self.entries[position].key()) {
-            position = if position + 1 == self.entries.len() { 0 } else { position + 1 };
-        }
-        position
+    fn entry(&mut self, hash: u64, key: u64) -> &mut Entry {
+        let entries = &mut *self.entries;
+        &mut entries[search_from(entries, home(entries, hash), key)]
     }
 
     fn insert(&mut self, entry: Entry) {
-        let position = self.search(hash(entry.key()), entry.key());
-        self.entries[position] = entry;
+        *self.entry(hash(entry.key()), entry.key()) = entry;
         self.room -= 1;
     }
 
-    /// Makes room. From about `most` entries on, that *sweeps* out those which have not been used since the last sweep.
-    #[cold]
-    fn rebuild(&mut self, most: usize, clock: Clock, vacant: &mut Vec<Cell>) {
-        let mut kept = std::mem::take(&mut self.entries);
-        kept.retain(|entry| entry.key() != 0);
-        // B4: a value that is not here is read from a replica, which must have its last change by then.
-        if kept.len() >= most && (self.swept.0 + clock.cell_lifetime < clock.settled.0 || !Rule::B4.holds()) {
-            let unused = kept.extract_if(.., |entry| entry.flagged_key & (IS_KNOWN | IS_USED) == IS_KNOWN);
-            vacant.extend(unused.map(|entry| entry.cell));
-            kept.iter_mut().for_each(|entry| entry.flagged_key &= !IS_USED);
-            self.swept = clock.now;
+    /// Has it hold just these, with room to grow towards the `most`.
+    fn refill(&mut self, kept: &[Entry], most: usize) {
+        self.room = (4 * kept.len().max(8)).min(most).max(kept.len() + kept.len() / 8 + 1);
+        let least = self.room + self.room / 2 + 1;
+        let places = if 2 * least > SEGMENT_PLACES { least.max(SEGMENT_PLACES) } else { least };
+        if places == self.entries.len() {
+            self.entries.fill(Entry::default());
+        } else {
+            self.entries = Scattered::zeroed(places);
         }
-        let room = (2 * kept.len()).min(most).max(kept.len() + kept.len() / 8 + 1);
-        *self = Segment::with_room(room, self.swept);
-        kept.into_iter().for_each(|entry| self.insert(entry));
+        kept.iter().for_each(|&entry| self.insert(entry));
     }
 }
 
@@ -145,10 +149,13 @@ pub enum Found {
 
 #[derive(Debug)]
 pub struct Values {
+    /// By the high bits of a hash, its segment. There are as many of those in the end.
+    directory: Vec<u32>,
     segments: Vec<Segment>,
-    most_in_a_segment: usize,
-    /// By cell.
-    pub numbers: Vec<u64>,
+    most: usize,
+    /// By cell. So many of them have been given out.
+    pub numbers: Scattered<u64>,
+    pub cell_count: usize,
     vacant: Vec<Cell>,
     pub clock: Clock,
 }
@@ -156,39 +163,86 @@ pub struct Values {
 impl Values {
     /// A table that begins to forget when it has about `most` values.
     pub fn new(most: usize) -> Values {
-        let count = most / SEGMENT_ENTRIES + 1;
-        // They begin with different sizes, so that they do not all grow in the same cut.
-        let segment = |index: usize| Segment::with_room((32 + 32 * index / count).min(most), CutNumber(0));
+        let count = most.div_ceil(SEGMENT_ENTRIES).max(1);
+        let first = Segment { entries: Scattered::zeroed(1), range: 0..count, room: 0, swept: CutNumber(0) };
         Values {
-            segments: (0..count).map(segment).collect(),
-            most_in_a_segment: most / count,
-            numbers: vec![0],
+            directory: vec![0; count],
+            segments: vec![first],
+            most,
+            numbers: Scattered::zeroed(1),
+            cell_count: 1,
             vacant: Vec::new(),
             clock: Clock { cell_lifetime: CELL_LIFETIME_CUTS.min(most as u64 / 4), ..Clock::default() },
         }
     }
 
     #[inline]
+    fn place_in_directory(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.directory.len() as u64) >> 32) as usize
+    }
+
+    #[inline]
     fn segment_of(&self, hash: u64) -> usize {
-        (((hash >> 32) * self.segments.len() as u64) >> 32) as usize
+        self.directory[self.place_in_directory(hash)] as usize
+    }
+
+    /// Returns where the search for the key begins.
+    #[inline]
+    fn prefetch(&self, key: u64) -> (&[Entry], usize) {
+        let hash = hash(key);
+        let entries = &*self.segments[self.segment_of(hash)].entries;
+        let home = home(entries, hash);
+        prefetch_all(&entries[home..][..1]);
+        (entries, home)
     }
 
     /// To be called before each key of a list, with its `index` and the keys from there on.
     #[inline]
     pub fn prefetch_if_due(&self, index: usize, keys: impl Iterator<Item = u64>) {
         let count = if index.is_multiple_of(PREFETCH_BURST) { PREFETCH_BURST } else { 0 };
-        for hash in keys.take(count).map(hash) {
-            let segment = &self.segments[self.segment_of(hash)];
-            prefetch_all(&segment.entries[segment.home(hash)..][..1]);
+        keys.take(count).for_each(|key| _ = self.prefetch(key));
+    }
+
+    /// Adds a cell for each of these keys. Where that takes a [`find`](Self::find), it adds the default one, and lists its position and key
+    /// as `lacking`. For one who `is_blind`, a counter that has no entry is not lacking.
+    #[inline]
+    pub fn search(
+        &self,
+        mut keys: impl Iterator<Item = u64>,
+        is_blind: bool,
+        cells: &mut Vec<Cell>,
+        lacking: &mut Vec<(u32, u64)>,
+    ) {
+        let mut burst = SmallVec::<[_; PREFETCH_BURST]>::new();
+        loop {
+            burst.clear();
+            burst.extend(keys.by_ref().take(PREFETCH_BURST).map(|key| (key, self.prefetch(key))));
+            if burst.is_empty() {
+                return;
+            }
+            let first = cells.len() as u32;
+            cells.extend(burst.iter().enumerate().map(|(index, &(key, (entries, home)))| {
+                let Entry { flagged_key, cell } = entries[search_from(entries, home, key)];
+                if flagged_key == key | IS_KNOWN | IS_USED {
+                    return cell;
+                }
+                lacking.extend((flagged_key != 0 || !is_blind).then_some((first + index as u32, key)));
+                Cell::default()
+            }));
         }
     }
 
     #[inline]
-    pub fn find(&mut self, key: u64) -> Found {
+    fn entry(&mut self, key: u64) -> &mut Entry {
         let hash = hash(key);
         let index = self.segment_of(hash);
-        let position = self.segments[index].search(hash, key);
-        let entry = &mut self.segments[index].entries[position];
+        self.segments[index].entry(hash, key)
+    }
+
+    /// What it finds counts as used.
+    #[inline]
+    pub fn find(&mut self, key: u64) -> Found {
+        let entry = self.entry(key);
         if entry.flagged_key == 0 {
             return Found::Nothing;
         }
@@ -198,27 +252,66 @@ impl Values {
 
     /// Notes that the value is being read, of a counter of which nothing was found.
     pub fn await_value(&mut self, key: u64) {
-        let index = self.segment_of(hash(key));
-        // Nor do they all begin to forget in the same cut.
-        let most = self.most_in_a_segment - self.most_in_a_segment / 8 * index / self.segments.len();
-        let segment = &mut self.segments[index];
-        if segment.room == 0 {
-            segment.rebuild(most, self.clock, &mut self.vacant);
+        if self.segments[self.segment_of(hash(key))].room == 0 {
+            self.rebuild(self.segment_of(hash(key)));
         }
-        segment.insert(Entry { flagged_key: key, cell: Cell::default() });
+        let index = self.segment_of(hash(key));
+        self.segments[index].insert(Entry { flagged_key: key, cell: Cell::default() });
+    }
+
+    /// With how many entries a segment splits, or if it cannot, begins to forget. They differ, so that not all do so in the same cut.
+    fn most_in(&self, range: &Range<usize>) -> usize {
+        let count = self.directory.len();
+        let (most, spread) = if range.len() > 1 { (SEGMENT_ENTRIES, 3) } else { (self.most / count, 8) };
+        most - most / spread * range.start / count
+    }
+
+    /// Makes room in a segment. A full one splits, or else is *swept* of the entries that have not been used since its last sweep.
+    #[cold]
+    fn rebuild(&mut self, index: usize) {
+        let Segment { ref entries, ref range, swept, .. } = self.segments[index];
+        let (mut range, clock) = (range.clone(), self.clock);
+        let mut kept = Vec::from_iter(entries.iter().copied().filter(|entry| entry.key() != 0));
+        let is_full = kept.len() >= self.most_in(&range);
+        if is_full && range.len() > 1 {
+            let upper = range.start.midpoint(range.end)..range.end;
+            range.end = upper.start;
+            let is_upper = |entry: &mut Entry| self.place_in_directory(hash(entry.key())) >= upper.start;
+            let moved = Vec::from_iter(kept.extract_if(.., is_upper));
+            let mut new = Segment { entries: Scattered::zeroed(0), range: upper.clone(), room: 0, swept };
+            new.refill(&moved, self.most_in(&upper));
+            self.directory[upper].fill(self.segments.len() as u32);
+            self.segments.push(new);
+        } else if is_full && (swept.0 + clock.cell_lifetime < clock.settled.0 || !Rule::B4.holds()) {
+            // B4: a value that is not here is read from a replica, which must have its last change by then.
+            let unused = kept.extract_if(.., |entry| entry.flagged_key & (IS_KNOWN | IS_USED) == IS_KNOWN);
+            self.vacant.extend(unused.map(|entry| entry.cell));
+            kept.iter_mut().for_each(|entry| entry.flagged_key &= !IS_USED);
+            self.segments[index].swept = clock.now;
+        }
+        let most = self.most_in(&range);
+        self.segments[index].range = range;
+        self.segments[index].refill(&kept, most);
+    }
+
+    fn new_cell(&mut self) -> Cell {
+        let count = self.cell_count;
+        if count == self.numbers.len() {
+            let mut numbers =
+                Scattered::zeroed((CELLS_GROWTH * count).min((self.most / 2 * 3).max(2 * count)));
+            numbers[..count].copy_from_slice(&self.numbers);
+            self.numbers = numbers;
+        }
+        self.cell_count += 1;
+        Cell(u32::try_from(count).expect("it forgets long before its cells run out"))
     }
 
     /// Takes a value that is awaited.
     pub fn learn(&mut self, key: u64, value: u64) {
-        let index = self.segment_of(hash(key));
-        let position = self.segments[index].search(hash(key), key);
-        let entry = &mut self.segments[index].entries[position];
-        assert_eq!(entry.flagged_key & !IS_USED, key, "a value is read only while it is awaited");
-        let cell = self.vacant.pop().unwrap_or_else(|| {
-            self.numbers.push(0);
-            Cell(u32::try_from(self.numbers.len() - 1).expect("it forgets long before its cells run out"))
-        });
+        let cell = self.vacant.pop().unwrap_or_else(|| self.new_cell());
         self.numbers[cell.index()] = value;
+        let entry = self.entry(key);
+        assert_eq!(entry.flagged_key & !IS_USED, key, "a value is read only while it is awaited");
         *entry = Entry { flagged_key: key | IS_KNOWN | IS_USED, cell };
     }
 }
@@ -228,11 +321,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_search_finds_every_value_after_the_segments_have_split_and_the_cells_have_grown() {
+        let (mut values, keys) = (Values::new(5 * SEGMENT_ENTRIES), 1..=4 * SEGMENT_ENTRIES as u64);
+        for key in keys.clone() {
+            values.await_value(key);
+            values.learn(key, !key);
+        }
+        assert_eq!(values.segments.len(), 5);
+        let (mut cells, mut lacking) = (Vec::new(), Vec::new());
+        values.search(keys.clone().chain([1 << 40]), false, &mut cells, &mut lacking);
+        assert!(keys.clone().zip(cells).all(|(key, cell)| values.numbers[cell.index()] == !key));
+        assert_eq!(lacking, [(*keys.end() as u32, 1 << 40)]);
+    }
+
+    #[test]
     fn a_stream_of_new_counters_keeps_the_table_near_its_size_and_spares_the_unsettled_and_the_busy() {
         const MOST: usize = 2 * SEGMENT_ENTRIES;
         const PER_CUT: u64 = 1000;
         let mut values = Values::new(MOST);
-        for cut in 4..500 {
+        for cut in 4..1000 {
             values.clock.advance(CutNumber(cut), CutNumber(cut - 4));
             for key in (1..=PER_CUT).map(|it| (cut - 4) * PER_CUT + it) {
                 assert!(matches!(values.find(key), Found::Nothing));
@@ -245,7 +352,7 @@ mod tests {
                 );
             }
             assert!(values.segments.iter().map(|it| it.entries.len()).sum::<usize>() < 2 * MOST + MOST / 4);
-            assert!(values.numbers.len() < MOST + MOST / 2);
+            assert!(values.cell_count < MOST + MOST / 2);
         }
     }
 }

@@ -68,7 +68,7 @@ impl Turns {
             && petition.runs.iter().any(|run| {
                 let changes = run.steps.iter().filter(|step| !matches!(step.action, Action::Bound(..)));
                 let mut counters = changes.map(|step| &run.counters[step.counter as usize]);
-                counters.any(|it| it.lines.numbers().any(|line| is_kept((it.table, line))))
+                counters.any(|it| it.lines.numbers().iter().any(|&line| is_kept((it.table, line))))
             });
         self.has_kept_petition |= must_wait;
         must_wait

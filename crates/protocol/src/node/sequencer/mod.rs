@@ -101,7 +101,7 @@ impl Sequencer {
             arbiter: legacy
                 .and_then(|it| it.arbiter_for(opened))
                 .unwrap_or_else(|| Arbiter::new(settings.bounded_values)),
-            sessions: Sessions::new(shared.now, role, opened, applier),
+            sessions: Sessions::new(shared.now, role, opened, applier, settings),
             commands: Commands::new(role, applier),
             spreading: Spreading::new(role),
             open: VecDeque::new(),

@@ -135,6 +135,11 @@ impl Posted {
         inboxes.settled(self.entries_end() + 8 * forwarding_words as u64, petition_words).collect()
     }
 
+    /// The same, unless it has one and is torn or overwritten.
+    pub fn petition_if_whole(self, inboxes: &Region) -> Option<Vec<u64>> {
+        (!self.has_petition() || self.is_whole(inboxes)).then(|| self.petition(inboxes))
+    }
+
     fn entries_end(self) -> u64 {
         self.entries_offset + self.heading.entry_bytes.next_multiple_of(8) as u64
     }

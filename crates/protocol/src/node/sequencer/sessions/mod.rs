@@ -1,8 +1,10 @@
 //! The writers that have a session: who joins, whose batches go in a cut, and who is evicted.
 //!
-//! `ready_lines` reads what they have to say, `petitions` takes their batches, `room` bounds the load of a cut, and `settling` keeps R13.
+//! `ready_lines` reads what they have to say, `petitions` takes their batches after `looking_ahead`, `room` bounds the load of a cut,
+//! and `settling` keeps R13.
 
 mod evictions;
+mod looking_ahead;
 mod petitions;
 mod ready_lines;
 mod room;
@@ -19,7 +21,7 @@ use crate::model::limits::{COMBINER_ID, WRITERS_MAX};
 use crate::model::metadata::{Advance, Cut, Event};
 use crate::model::update::Outcome;
 use crate::node::applier::Applier;
-use crate::node::context::{Role, Shared};
+use crate::node::context::{Role, Settings, Shared};
 use crate::timing::{CUT_TIME_MAX, PATIENCE, UNSEEN_MAX};
 use crate::wire::forwarding::NOTED;
 use crate::wire::inbox::Session;
@@ -28,6 +30,7 @@ use crate::wire::scope::Scope;
 use evictions::Evictions;
 use farline_verbs::Region;
 use farline_verbs::rules::Rule;
+use looking_ahead::LookingAhead;
 use room::Room;
 use settling::Settling;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -57,12 +60,11 @@ pub struct Sessions {
     last_settled_at: Time,
     /// Whether some member's log is full, so that no further batch is taken.
     is_throttled: bool,
-    /// When it next looks ahead, and from which writer on, while any is expected to send petitions.
-    next_look: Option<(Time, WriterId)>,
+    looking_ahead: LookingAhead,
 }
 
 impl Sessions {
-    pub fn new(now: Time, role: &Role, opened: &Opened, applier: &Applier) -> Sessions {
+    pub fn new(now: Time, role: &Role, opened: &Opened, applier: &Applier, settings: &Settings) -> Sessions {
         Sessions {
             control: Arc::clone(&applier.control),
             inboxes: Arc::clone(&applier.inboxes),
@@ -78,7 +80,7 @@ impl Sessions {
             last_closed_at: now,
             last_settled_at: now,
             is_throttled: false,
-            next_look: None,
+            looking_ahead: LookingAhead::new(settings),
         }
     }
 

@@ -6,7 +6,7 @@ use crate::model::bounded::{RULING_BYTES_MAX, Ruling, SHARED_RULING_BYTES};
 use crate::model::ids::BatchNumber;
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::Metadata;
-use crate::node::arbiter::{Arbiter, Case, Heard, Obstacle};
+use crate::node::arbiter::{Case, Heard, Obstacle};
 use crate::node::sequencer::draft::Draft;
 use crate::wire::inbox::{Posted, Recipients, Session};
 use crate::wire::petition::Petition;
@@ -118,31 +118,15 @@ impl Docket {
         taken
     }
 
-    /// Prepares the petitions whose posts have come. Their batches take another trip or two to
-    /// become ready, in which the values that they lack are read. Returns how many steps it has gone through.
-    pub fn look_ahead(
-        &mut self,
-        arbiter: &mut Arbiter,
-        metadata: &Metadata,
-        inboxes: &Region,
-        writer: Session,
-    ) -> usize {
-        let mut steps = 0;
-        while self.looked_at.0 < self.ready.0 + BATCHES_IN_FLIGHT as u64
-            && let Some(posted) = Posted::find(inboxes, writer, self.looked_at.next())
-            && (!posted.has_petition() || posted.is_whole(inboxes))
-        {
-            self.looked_at = self.looked_at.next();
-            if let Some(mut case) = Petition::from_words(&posted.petition(inboxes)).map(Case::new) {
-                steps += case.petition.steps();
-                if !case.petition.is_blind() {
-                    // Whatever is in its way is found again when it is to be heard.
-                    _ = arbiter.prepare(metadata, &mut case);
-                }
-                self.petitions.insert(self.looked_at, case);
-            }
-        }
-        steps
+    /// The batches that its writer may be posting, and that have yet to be looked at.
+    pub fn unseen(&self) -> RangeInclusive<u64> {
+        self.looked_at.0 + 1..=self.ready.0 + BATCHES_IN_FLIGHT as u64
+    }
+
+    /// Takes the first of those, with its petition if it has one.
+    pub fn file(&mut self, batch: BatchNumber, case: Option<Case>) {
+        self.looked_at = batch;
+        self.petitions.extend(case.map(|case| (batch, case)));
     }
 
     /// Whether a petition waits here whose batch is ready.

@@ -5,9 +5,9 @@ use super::petitions::{self, Taken};
 use crate::model::activity::Statistics;
 use crate::model::bounded::TAKEN_RULING_BYTES_MAX;
 use crate::model::ids::{BatchNumber, WriterId};
-use crate::model::metadata::{Advance, Event, Metadata};
+use crate::model::metadata::{Advance, Event};
 use crate::model::stages::StageTimes;
-use crate::node::arbiter::{Arbiter, Obstacle};
+use crate::node::arbiter::Obstacle;
 use crate::node::context::Shared;
 use crate::node::live_clock::LiveClock;
 use crate::node::sequencer::draft::Draft;
@@ -16,33 +16,8 @@ use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::Session;
 use crate::wire::layout::control;
 use farline_verbs::rules::Rule;
-use std::time::Duration;
-
-/// It looks ahead at about so many steps before the node sees to its other work, and goes round the writers this often.
-const STEPS_PER_LOOK: usize = 4096;
-const LOOK_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Sessions {
-    /// Goes on round the writers while a cut is open, and prepares their next petitions.
-    pub fn look_ahead(&mut self, shared: &mut Shared, metadata: &Metadata, arbiter: &mut Arbiter) {
-        if arbiter.is_behind() || !self.next_look.is_some_and(|(moment, _)| shared.is_due(moment)) {
-            return;
-        }
-        let (first, mut steps) = (self.next_look.take().unwrap_or_default().1, 0);
-        let mut is_expecting = first != WriterId::default();
-        for (&writer_id, it) in self.writers.range_mut(first..).filter(|it| it.1.docket.expects_petitions) {
-            if steps >= STEPS_PER_LOOK {
-                (self.next_look, shared.wake) = (Some((shared.now, writer_id)), shared.now);
-                return;
-            }
-            let writer = Session { writer_id, incarnation: it.incarnation };
-            steps += it.docket.look_ahead(arbiter, metadata, &self.inboxes, writer);
-            is_expecting = true;
-        }
-        self.next_look = is_expecting.then_some((shared.now + LOOK_INTERVAL, WriterId::default()));
-        self.next_look.inspect(|&(moment, _)| _ = shared.is_due(moment));
-    }
-
     /// Includes every batch that is ready, and returns the writers that have been silent for too long.
     pub(super) fn take_ready_lines(&mut self, shared: &mut Shared, draft: &mut Draft) -> Vec<WriterId> {
         let (now, totals) = (shared.now, &mut shared.totals);
@@ -113,7 +88,7 @@ impl Sessions {
                 batches,
             );
             if watched.docket.expects_petitions {
-                self.next_look.get_or_insert((now, WriterId::default()));
+                self.looking_ahead.next.get_or_insert(now);
             }
             watched.is_put_off |= obstacle.is_some();
             watched.has_guarded |= has_guarded;
