@@ -41,9 +41,7 @@ impl<T: FromBytes + Immutable> Deref for Scattered<T> {
     fn deref(&self) -> &[T] {
         match &self.0 {
             Items::Few(items) => items,
-            Items::Many(map, range) => {
-                <[T]>::ref_from_bytes(&map[range.clone()]).ok().expect("it is aligned")
-            }
+            Items::Many(map, range) => <[T]>::ref_from_bytes(&map[range.clone()]).expect("it is aligned"),
         }
     }
 }
@@ -53,9 +51,7 @@ impl<T: FromBytes + IntoBytes + Immutable> DerefMut for Scattered<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         match &mut self.0 {
             Items::Few(items) => items,
-            Items::Many(map, range) => {
-                <[T]>::mut_from_bytes(&mut map[range.clone()]).ok().expect("it is aligned")
-            }
+            Items::Many(map, range) => <[T]>::mut_from_bytes(&mut map[range.clone()]).expect("it is aligned"),
         }
     }
 }

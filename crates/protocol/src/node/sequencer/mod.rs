@@ -321,7 +321,8 @@ impl Sequencer {
             if self.open.is_empty() {
                 shared.strain.note_cut_made(began);
             }
-            let may_be_overlapped = role.lagging_max > 0 && !is_first && cut.may_leave_laggards();
+            let may_be_overlapped =
+                role.lagging_max > 0 && !is_first && (cut.may_leave_laggards() || !Rule::D1.holds());
             let pay = |(rpc, owed): (_, commands::Owed)| {
                 let awaits_settling = owed.awaits_settling();
                 (rpc, owed.pay(role, &self.metadata), awaits_settling)

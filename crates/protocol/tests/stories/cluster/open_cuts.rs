@@ -7,6 +7,7 @@ use farline_protocol::client::ClientEngine;
 
 stories! {
     R5: later_cuts_are_made_and_applied_but_none_is_acknowledged_before_the_first_closes,
+    D1: no_cut_is_made_while_one_that_changes_a_table_is_open,
     R13: a_read_waits_for_a_dead_writers_update_in_an_open_cut_that_later_drafts_have_passed,
 }
 
@@ -36,6 +37,52 @@ fn later_cuts_are_made_and_applied_but_none_is_acknowledged_before_the_first_clo
     story.let_lag(&[]);
     (0..15).for_each(|_| story.rig.await_commit());
     story.rig.assert_reads(story.table, 16);
+}
+
+/// How many cuts the sequencer applies while the client sends it one update after another, and none closes.
+fn cuts_made(rig: &mut Rig, table: Shape) -> u64 {
+    let applied = |rig: &Rig| rig.hosts[&rig.witnesses()[0]].node.metadata().expect("it is a member").cut.0;
+    let before = applied(rig);
+    for _ in 0..3 {
+        rig.begin_adding(table, 0..4);
+        rig.run(PROMPT_MS);
+    }
+    applied(rig) - before
+}
+
+fn no_cut_is_made_while_one_that_changes_a_table_is_open() {
+    let mut story = held_up();
+    story.let_lag(&[]);
+    let late = story.others.clone();
+    story.rig.hold(move |it| late.contains(&it.to) && matches!(it.request(), Some(Request::Apply(_))));
+    story.rig.begin_creating(1);
+    story.rig.run(PROMPT_MS);
+    assert_eq!(cuts_made(&mut story.rig, story.table), 0);
+}
+
+/// The configuration store may have to keep the open cut, and has room for one.
+#[test]
+fn cuts_do_not_overlap_where_no_member_may_lag() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.run(10);
+    let late = (1..=5).find(|node| !rig.witnesses().contains(node)).expect("there are only three");
+    rig.hold(move |it| it.to == late && matches!(it.request(), Some(Request::Apply(_))));
+    assert_eq!(cuts_made(&mut rig, table), 1);
+}
+
+/// The writer's own node holds the cut and has applied it, but nobody has said that it has closed.
+#[test]
+fn a_member_tells_no_listener_of_a_cut_that_is_open() {
+    let (mut rig, table, local) = beside_a_member();
+    let late =
+        Vec::from_iter((1..=18).filter(|node| *node != local && !rig.witnesses().contains(node)).take(7));
+    rig.hold(move |it| late.contains(&it.to) && matches!(it.request(), Some(Request::Apply(_))));
+    assert_eq!(cuts_made(&mut rig, table), 3);
+    assert!(!rig.client.has_done());
+    rig.release();
+    (0..3).for_each(|_| rig.await_commit());
 }
 
 fn a_read_waits_for_a_dead_writers_update_in_an_open_cut_that_later_drafts_have_passed() {

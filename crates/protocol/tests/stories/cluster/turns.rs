@@ -16,9 +16,15 @@ const COUNTS_ZERO: Action = Action::Bound(Comparison::Equal, Collation::Unsigned
 /// How a plain field is tested and changed, and how a bounded counter is.
 const KINDS: [[Action; 2]; 2] = [[IS_ZERO, ADD], [COUNTS_ZERO, COUNT]];
 
+/// A cluster in which a lock is one word, and one in which it is two.
+const CLUSTERS: [fn() -> Rig; 2] = [|| Rig::new(3), || Rig::going_round(12, Settings::default())];
+
 /// Both clients know of the table.
 pub fn start(record_count: u64) -> (Rig, Shape) {
-    let mut rig = Rig::new(3);
+    start_in(Rig::new(3), record_count)
+}
+
+fn start_in(mut rig: Rig, record_count: u64) -> (Rig, Shape) {
     let schema = Schema::new().plain("plain", Type::U64).bounded("bounded", Type::U64);
     rig.command(Command::Create(TableSpec { name: "records".into(), schema, record_count, nonce: 0 }));
     let table = rig.describe().tables[0].shape;
@@ -64,8 +70,8 @@ fn take_turn(rig: &mut Rig, who: Who, steps: &[Step]) {
 }
 
 /// The rig's client has its turn at record 0, and the neighbour's change of that has been waiting for 300 ms.
-fn in_a_turn([test, change]: [Action; 2]) -> (Rig, Shape) {
-    let (mut rig, table) = start(2);
+fn in_a_turn(rig: Rig, [test, change]: [Action; 2]) -> (Rig, Shape) {
+    let (mut rig, table) = start_in(rig, 2);
     take_turn(&mut rig, ONE, &steps(table, [0], &[test]));
     send(&mut rig, OTHER, Errand::Update, &steps(table, [1], &[change]));
     assert_eq!(outcome_within(&mut rig, OTHER, 50), Outcome::Committed);
@@ -75,10 +81,14 @@ fn in_a_turn([test, change]: [Action; 2]) -> (Rig, Shape) {
     (rig, table)
 }
 
+/// The same for each kind of field, in each kind of cluster.
+fn in_every_turn() -> impl Iterator<Item = ([Action; 2], (Rig, Shape))> {
+    CLUSTERS.into_iter().flat_map(|cluster| KINDS.map(|kind| (kind, in_a_turn(cluster(), kind))))
+}
+
 #[test]
 fn the_holder_commits_first_and_the_one_that_waited_follows_at_once() {
-    for kind in KINDS {
-        let (mut rig, table) = in_a_turn(kind);
+    for (kind, (mut rig, table)) in in_every_turn() {
         send(&mut rig, ONE, Errand::UpdateInTurn, &steps(table, [0], &kind));
         assert_eq!([ONE, OTHER].map(|who| outcome_within(&mut rig, who, 100)), [Outcome::Committed; 2]);
     }
@@ -86,8 +96,7 @@ fn the_holder_commits_first_and_the_one_that_waited_follows_at_once() {
 
 #[test]
 fn a_turn_that_is_given_back_holds_nobody_up() {
-    for kind in KINDS {
-        let (mut rig, _) = in_a_turn(kind);
+    for (_, (mut rig, _)) in in_every_turn() {
         send(&mut rig, ONE, Errand::LeaveTurn, &[]);
         assert_eq!(outcome_within(&mut rig, OTHER, 100), Outcome::Committed);
     }
@@ -95,8 +104,7 @@ fn a_turn_that_is_given_back_holds_nobody_up() {
 
 #[test]
 fn a_holder_that_falls_silent_loses_its_turn_within_a_second_and_its_late_commit_is_refused() {
-    for kind in KINDS {
-        let (mut rig, table) = in_a_turn(kind);
+    for (kind, (mut rig, table)) in in_every_turn() {
         rig.hold(|message| message.from == rig::CLIENT);
         send(&mut rig, ONE, Errand::UpdateInTurn, &steps(table, [0], &kind));
         assert_eq!(outcome_within(&mut rig, OTHER, 700), Outcome::Committed);
@@ -107,7 +115,7 @@ fn a_holder_that_falls_silent_loses_its_turn_within_a_second_and_its_late_commit
 
 #[test]
 fn so_does_one_that_stays_busy_with_other_records() {
-    let (mut rig, table) = in_a_turn(KINDS[0]);
+    let (mut rig, table) = in_a_turn(Rig::new(3), KINDS[0]);
     let began_ms = rig.now_ms;
     while !rig.neighbour().has_done() {
         assert!(rig.now_ms < began_ms + 700);
