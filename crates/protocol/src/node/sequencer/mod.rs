@@ -238,7 +238,8 @@ impl Sequencer {
         let writers = (self.sessions.standing(), self.sessions.running());
         self.combiner.decide(shared, role, &self.metadata, &mut self.arbiter);
         self.combiner.drive(shared, role, outbox, writers, |it| self.spreading.closed_cuts_behind(role, it));
-        if !self.open.is_empty() {
+        // A cut that has just been made is sent first, and one that has been committed is applied first.
+        if !(self.open.is_empty() || is_due || applier.is_applying()) {
             self.sessions.look_ahead(shared, &self.metadata, &mut self.arbiter);
         }
         self.arbiter.drive(shared, role, outbox, self.settled);

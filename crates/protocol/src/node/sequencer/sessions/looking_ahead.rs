@@ -4,7 +4,7 @@
 //! To check a post, parse its petition and find its cells changes nothing. So the applier's threads share that, and only the
 //! hearing is left to the one that makes cuts.
 
-use super::Sessions;
+use super::watched::Watched;
 use crate::Time;
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::metadata::Metadata;
@@ -13,6 +13,7 @@ use crate::node::context::{Settings, Shared, ThreadPool};
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::petition::Petition;
 use farline_verbs::Region;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,13 +32,6 @@ pub struct LookingAhead {
     steps: usize,
     lanes: usize,
     thread_pool: Option<Arc<dyn ThreadPool>>,
-}
-
-impl LookingAhead {
-    pub fn new(settings: &Settings) -> LookingAhead {
-        let (lanes, thread_pool) = (settings.applier_lanes, settings.thread_pool.clone());
-        LookingAhead { next: None, steps: 0, lanes, thread_pool }
-    }
 }
 
 /// What one lane has found.
@@ -65,13 +59,25 @@ impl Sighting {
     }
 }
 
-impl Sessions {
-    pub fn look_ahead(&mut self, shared: &mut Shared, metadata: &Metadata, arbiter: &mut Arbiter) {
-        let LookingAhead { next, steps, lanes, thread_pool } = &mut self.looking_ahead;
+impl LookingAhead {
+    pub fn new(settings: &Settings) -> LookingAhead {
+        let (lanes, thread_pool) = (settings.applier_lanes, settings.thread_pool.clone());
+        LookingAhead { next: None, steps: 0, lanes, thread_pool }
+    }
+
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        metadata: &Metadata,
+        arbiter: &mut Arbiter,
+        inboxes: &Region,
+        all: &mut BTreeMap<WriterId, Watched>,
+    ) {
+        let LookingAhead { next, steps, lanes, thread_pool } = self;
         if arbiter.is_behind() || next.take_if(|moment| shared.is_due(*moment)).is_none() {
             return;
         }
-        let expected = self.writers.iter().filter(|(_, it)| it.docket.expects_petitions);
+        let expected = all.iter().filter(|(_, it)| it.docket.expects_petitions);
         let writers = Vec::from_iter(expected.map(|(&writer_id, it)| {
             (Session { writer_id, incarnation: it.incarnation }, it.docket.unseen())
         }));
@@ -80,7 +86,7 @@ impl Sessions {
         }
         let shares = writers.chunks(writers.len().div_ceil(*lanes));
         let mut sightings = Vec::from_iter(shares.clone().map(|_| Sighting::default()));
-        let (searcher, inboxes) = (&*arbiter, &*self.inboxes);
+        let searcher = &*arbiter;
         let tasks =
             sightings.iter_mut().zip(shares).map(|(it, share)| move || it.look(searcher, inboxes, share));
         match thread_pool.as_ref().filter(|_| *steps >= SHARED_FROM_STEPS) {
@@ -93,7 +99,7 @@ impl Sessions {
         shared.wake = shared.wake.min(moment);
         for (writer_id, batch, mut case) in sightings.into_iter().flat_map(|it| it.batches) {
             case.iter_mut().for_each(|case| arbiter.ask_ahead(metadata, case));
-            self.writers.get_mut(&writer_id).expect("it has just been listed").docket.file(batch, case);
+            all.get_mut(&writer_id).expect("it has just been listed").docket.file(batch, case);
         }
     }
 }

@@ -18,9 +18,10 @@ use crate::map::Opened;
 use crate::model::activity::{ClientTotals, Eviction};
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, MemberIndex, TableId, WriterId};
 use crate::model::limits::{COMBINER_ID, WRITERS_MAX};
-use crate::model::metadata::{Advance, Cut, Event};
+use crate::model::metadata::{Advance, Cut, Event, Metadata};
 use crate::model::update::Outcome;
 use crate::node::applier::Applier;
+use crate::node::arbiter::Arbiter;
 use crate::node::context::{Role, Settings, Shared};
 use crate::timing::{CUT_TIME_MAX, PATIENCE, UNSEEN_MAX};
 use crate::wire::forwarding::NOTED;
@@ -155,6 +156,10 @@ impl Sessions {
     /// Whether a writer had joined again `before` this one, and has yet to have an update decided.
     pub fn waits_for_its_turn(&self, writer_id: WriterId, before: Incarnation) -> bool {
         self.writers.get(&writer_id).is_some_and(|it| it.incarnation < before && it.waits_for_its_turn())
+    }
+
+    pub fn look_ahead(&mut self, shared: &mut Shared, metadata: &Metadata, arbiter: &mut Arbiter) {
+        self.looking_ahead.drive(shared, metadata, arbiter, &self.inboxes, &mut self.writers);
     }
 
     /// Begins a cut with the batches that are ready, and evicts the writers that keep others waiting.
