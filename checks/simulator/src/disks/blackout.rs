@@ -7,6 +7,7 @@ use super::script::{Blackout, DiskFault, Fate, PowerCut};
 use crate::Violation;
 use crate::diary::Detail;
 use crate::dice::{Dice, millis};
+use crate::host::Host;
 use crate::network::Farewell;
 use crate::network::paths::{self, WORKERS, machine_of};
 use crate::stage::Machine;
@@ -85,6 +86,15 @@ impl World {
         let spared = if machines.len() - spared.len() >= COPIES { spared } else { BTreeSet::new() };
         let farewell = dice.pick(&[Farewell::Reset, Farewell::Silence]);
         self.dismiss_clerk();
+        // Only an operator can vouch for the end of a process whose disk has never been able to record it.
+        let drives = &self.disks.as_ref().expect("the run has disks").drives;
+        let is_unrecorded = |it: &Host| {
+            drives
+                .get(&it.member.address)
+                .is_some_and(|drive| drive.has_failed_to_record(it.member.id, self.stage[it.id].born))
+        };
+        let has_unrecorded = self.hosts.values().any(is_unrecorded);
+        self.darkness().has_unrecorded |= has_unrecorded;
         for (id, host) in Vec::from_iter(
             self.hosts.extract_if(.., |_, it| !spared.contains(&machine_of(it.member.address))),
         ) {
@@ -135,7 +145,9 @@ impl World {
             }
             self.start_node(address);
         }
-        let is_known = !self.config_store.has_gone_back && self.darkness().owed.is_some();
+        let is_known = !self.config_store.has_gone_back
+            && !self.darkness().has_unrecorded
+            && self.darkness().owed.is_some();
         Ok(spared.is_empty() && self.darkness().struck.is_empty() && is_known)
     }
 

@@ -11,6 +11,7 @@ use crate::world::World;
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{CutNumber, MemberIndex};
 use farline_protocol::model::metadata::Metadata;
+use farline_protocol::model::rescued::Rescued;
 use farline_protocol::model::table::Place;
 use farline_protocol::wire::layout;
 use std::collections::BTreeSet;
@@ -28,6 +29,8 @@ pub struct Darkness {
     pub struck: BTreeSet<Machine>,
     /// The highest cut when the last of those was struck.
     pub struck_at: CutNumber,
+    /// Whether some process since the last recovery is on no label, through a fault of its disk.
+    pub has_unrecorded: bool,
     /// The members that have outlived the last power cut.
     pub survivors: BTreeSet<ProcessId>,
     /// Whether the operator has given an order since the last recovery, and whether that may lose what was durable.
@@ -141,7 +144,9 @@ impl World {
         }
         self.stage.diary.add("comeback: its state is known", is_known.into());
         let losses = map.losses_but(&metadata.rescued);
-        let record = |place| (place, is_known.then(|| disks.truth.record_after(kept, place).1));
+        // The truth does not follow the records that a salvage has rescued.
+        let is_followed = |place| is_known && !map.losses_but(&Rescued::default()).is_lost(place);
+        let record = |place| (place, is_followed(place).then(|| disks.truth.record_after(kept, place).1));
         let records = places(&metadata.tables).filter(|&place| !losses.is_lost(place)).map(record).collect();
         if is_known {
             disks.truth.undo_after(kept);
@@ -149,7 +154,7 @@ impl World {
             (disks.truth, disks.known_in, disks.known_after) = (Default::default(), map.history, map.began);
         }
         disks.begin_cluster(&map);
-        darkness.survivors.clear();
+        (darkness.survivors, darkness.has_unrecorded) = Default::default();
         self.maps.push((self.stage.now, Arc::clone(&map)));
         (darkness.comeback, darkness.compared) = (Some((map, records)), BTreeSet::new());
         Ok(())

@@ -102,6 +102,12 @@ impl Drive {
         self.thread.as_ref().filter(|it| it.busy.is_none() && self.rotten.is_empty()).map(|it| &it.writer)
     }
 
+    /// Whether it has had a fault since this process was `born`, and its label does not name that.
+    pub fn has_failed_to_record(&self, node: NodeId, born: Time) -> bool {
+        let label = Label::read(&mut self.present().after_power_cut(&mut Dice::new(0)));
+        self.heals_at() > born && !label.is_ok_and(|label| label.holders.contains(&node))
+    }
+
     /// That which its label has.
     pub fn id(&self) -> Option<DiskId> {
         Label::read(&mut self.platter.clone()).ok().map(|label| label.disk)

@@ -139,10 +139,27 @@ impl Errands {
             }
             Errand::Load { origin, tables, shards, lanes } => {
                 let lanes = lanes.as_ref().map(|(pool, count)| (&**pool, *count));
+                lanes.into_iter().for_each(|lanes| touch(&tables, &shards, lanes));
                 replay::load(files, survey, origin, &tables, &shards, lanes)?
             }
             Errand::Receive(receipt) => labeller.receive(now, files, receipt)?,
         }
         Ok(None)
     }
+}
+
+/// Fresh memory can cost more than all the rest of a load. The host is touching it from the other end, on one thread.
+fn touch(
+    tables: &[(Shape, Arc<Region>)],
+    shards: &[(ShardId, CutNumber)],
+    (pool, count): (&dyn ThreadPool, usize),
+) {
+    let share = |lane| {
+        for (shape, region) in tables.iter().rev() {
+            let runs =
+                shards.iter().rev().skip(lane).step_by(count).flat_map(|&(shard, _)| shape.runs(shard, 0));
+            runs.for_each(|run| region.touch(run));
+        }
+    };
+    pool.run(&mut (0..count).map(|lane| Box::new(move || share(lane)) as Box<_>));
 }

@@ -96,7 +96,7 @@ impl Leader {
         addresses.extend(
             newest.iter().flat_map(|it| it.roll.disks().iter().chain(it.former.disks())).map(|it| it.address),
         );
-        self.muster.add([me].into_iter().chain(addresses));
+        self.muster.add(shared.clock.now, [me].into_iter().chain(addresses));
     }
 
     fn look(&mut self, shared: &mut Shared, store: &mut ConfigStore) -> Prospect {
@@ -120,6 +120,10 @@ impl Leader {
             return reading("the nodes are finding each other".into());
         }
         match findings.verdict(order) {
+            // Only if every member is accounted for can a further node make no difference.
+            verdict if !self.muster.is_complete() && (verdict.is_err() || order.is_some()) => {
+                reading("the nodes are finding each other".into())
+            }
             Ok(verdict) if store.can_swap(now) => {
                 let round =
                     Round::begin(shared, store, &findings, &verdict, order.cloned(), self.shard_count_min);

@@ -26,6 +26,8 @@ struct Call {
     answer: Option<Attendance>,
     /// When it last heard from the node, unless a call has failed since.
     heard_at: Option<Time>,
+    /// When it was first made, until any has ended or has gone unanswered for long.
+    new_since: Option<Time>,
 }
 
 #[derive(Debug, Default)]
@@ -35,11 +37,19 @@ pub struct Muster {
 
 impl Muster {
     /// Calls these too.
-    pub fn add(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
+    pub fn add(&mut self, now: Time, addresses: impl IntoIterator<Item = SocketAddr>) {
         for address in addresses {
             if self.calls.len() < ADDRESSES_MAX && self.calls.iter().all(|call| call.address != address) {
-                let (serials, due) = (Vec::new(), Time::ZERO);
-                self.calls.push(Call { address, serials, due, step: None, answer: None, heard_at: None });
+                let (serials, due, new_since) = (Vec::new(), Time::ZERO, Some(now));
+                self.calls.push(Call {
+                    address,
+                    serials,
+                    due,
+                    step: None,
+                    answer: None,
+                    heard_at: None,
+                    new_since,
+                });
             }
         }
     }
@@ -49,6 +59,11 @@ impl Muster {
         for call in self.calls.iter_mut().filter(|call| call.address == address) {
             (call.serials, call.due, call.step, call.answer) = (Vec::new(), Time::ZERO, step.clone(), None);
         }
+    }
+
+    /// Whether every node has had the time to answer.
+    pub fn is_complete(&self) -> bool {
+        self.calls.iter().all(|call| call.new_since.is_none())
     }
 
     /// The answers of the nodes that respond.
@@ -66,6 +81,7 @@ impl Muster {
         let Some(call) = self.calls.get_mut(label.part) else { return };
         let Some(place) = call.serials.iter().position(|&serial| serial == label.serial) else { return };
         call.serials.drain(..=place);
+        call.new_since = None;
         call.answer = match response {
             Some(Response::Attendance(answer)) if answer.member.address == call.address => Some(*answer),
             _ => None,
@@ -85,6 +101,7 @@ impl Muster {
             if call.heard_at.take_if(|moment| now >= *moment + LOST_AFTER).is_some() {
                 call.answer = None;
             }
+            call.new_since.take_if(|since| now >= *since + SILENCE_LIMIT);
             if now < call.due {
                 continue;
             }
