@@ -19,8 +19,8 @@ WAITING_SIZE = 8
 
 
 class Cluster:
-    def __init__(self, members: list[Machine]) -> None:
-        self.members = members
+    def __init__(self, members: list[Machine], keeps_log: bool = False) -> None:
+        self.members, self.keeps_log = members, keeps_log
         self.name = ""
         self._size = len(members)
         self._waits_for_all = len(members) == WAITING_SIZE
@@ -90,7 +90,8 @@ class Cluster:
 
     def _start_command(self, machine: Machine) -> str:
         rules = " --wait-for-all" if self._waits_for_all else ""
-        return f"start --nodes {self._size} --data {machine.data} {OPTIONS}{rules}"
+        log = f" --redo {machine.data}/redo" if self.keeps_log else ""
+        return f"start --nodes {self._size} --data {machine.data} {OPTIONS}{rules}{log}"
 
     def _run_start(self, machine: Machine) -> Answer:
         answer = machine.run(f'env GOMAXPROCS=1 "$FARLINE" {self._commands[machine]}')

@@ -9,8 +9,9 @@ from machines import Machine, folder, say, shell
 
 
 def copy(source: Path, target: Path) -> None:
-    """The copy is sparse, since most of etcd's log is zeros."""
-    shell(f"rm -rf {target} && mkdir -p {target.parent} && cp -a --sparse=always {source} {target}")
+    """The copy is sparse, since most of etcd's log is zeros. A redo log changes meanwhile."""
+    attempt = f"rm -rf {target} && mkdir -p {target.parent} && cp -a --sparse=always {source} {target}"
+    shell(f"for try in 1 2 3 4 5; do {attempt} && exit; done; false")
 
 
 def checkpoints(machine: Machine) -> list[Path]:

@@ -46,9 +46,9 @@ class Judge:
         with self._lock:
             self.saved |= due
 
-    def roll_back(self) -> None:
-        """The records in memory have been given up. Nothing may be in flight."""
-        self.due, self._states = self.saved, set()
+    def roll_back(self, synced: int = 0) -> None:
+        """The records in memory have been given up, but not those in the log. Nothing may be in flight."""
+        self.due, self._states = self.saved | synced, set()
 
     def see(self, due: int, state: State) -> None:
         """A read has succeeded, which began when these updates were due."""

@@ -1,5 +1,6 @@
 """How the operator gets the cluster to serve again after a step, without ever giving a record up."""
 
+import re
 import shutil
 import signal
 import time
@@ -27,6 +28,16 @@ def serves(world: World) -> bool:
     return world.load.read(machine) and world.load.update(machine)
 
 
+def follow_advice(world: World) -> bool:
+    """Runs the `recover` that `status` offers, if no member lives and it gives up nothing durable."""
+    first = world.members[0]
+    advice = world.cluster.command(first, "status", 40).output
+    offer = re.search(r"^  farline (recover .*)", advice, re.MULTILINE)
+    if not offer or any(words in advice for words in ("farline salvage", "--force", "--empty")):
+        return False
+    return world.cluster.command(first, offer[1], 60).status == 0
+
+
 class Recovery:
     def __init__(self, world: World) -> None:
         self._world, self._restores, self._since = world, 0, time.monotonic()
@@ -43,7 +54,10 @@ class Recovery:
             if world.judge.broken and self._restores:
                 raise Stalled("a promise is broken")
             self._end_idle_supervisors()
-            self._restore()
+            if not cluster.keeps_log:
+                self._restore()
+            elif all(machine.runs("node") for machine in world.members):
+                follow_advice(world)
         return False
 
     def _end_idle_supervisors(self) -> None:

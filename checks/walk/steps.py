@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from random import Random
 
+import blackouts
 import members
 import saving
 import splits
@@ -23,16 +24,20 @@ KINDS: dict[str, tuple[Callable[[World, str], None], list[str]]] = {
     "reboot": (members.reboot, ["calm", "quick", "empty", "old", "foreign"]),
     "split": (splits.split, ["calm", *ETCD_FAULTS] * 2),
     "forget": (splits.forget, [*ETCD_FAULTS] * 2),
+    "blackout": (blackouts.blackout, blackouts.WAYS * 3),
 }
-STEPS = [f"{kind}:{how}" for kind, (_, ways) in KINDS.items() for how in ways]
+ALL_STEPS = [f"{kind}:{how}" for kind, (_, ways) in KINDS.items() for how in ways]
+STEPS = [step for step in ALL_STEPS if not step.startswith("blackout:")]
+# With a log, neither a power cut nor a stop leads to a checkpoint.
+LOGGED_STEPS = [step for step in ALL_STEPS if not step.startswith(("power-cut:", "stop:behind"))]
 
 
 def size_of(seed: int) -> int:
     return SIZES[seed % len(SIZES)]
 
 
-def draw(seed: int, count: int) -> list[str]:
-    return Random(seed).choices(STEPS, k=count)
+def draw(seed: int, count: int, keeps_log: bool) -> list[str]:
+    return Random(seed).choices(LOGGED_STEPS if keeps_log else STEPS, k=count)
 
 
 def take(world: World, step: str) -> None:

@@ -20,7 +20,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("seed", type=int)
     parser.add_argument("--length", type=int, default=8, help="how many steps to draw")
     parser.add_argument("--seconds", type=float, default=1500, help="begin no step after this time")
-    parser.add_argument("--steps", nargs="+", choices=steps.STEPS, metavar="STEP", help="take these instead")
+    parser.add_argument(
+        "--steps", nargs="+", choices=steps.ALL_STEPS, metavar="STEP", help="take these instead"
+    )
     parser.add_argument(
         "--machines", type=int, choices=[*steps.SIZES, 9, 10], help="in place of the seed's number"
     )
@@ -30,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--despite", action="append", default=[], metavar="WORDS", help="pass such a breach by"
     )
+    parser.add_argument("--redo", action="store_true", help="the nodes keep a redo log")
     return parser.parse_args()
 
 
@@ -65,9 +68,10 @@ def keep_logs(world: World, kept: Path) -> None:
 def conclude(arguments: argparse.Namespace) -> tuple[int, str]:
     kept, verdict = arguments.keep or folder(), "held"
     kept.mkdir(parents=True, exist_ok=True)
-    route = arguments.steps or steps.draw(arguments.seed, arguments.length)
+    route = arguments.steps or steps.draw(arguments.seed, arguments.length, arguments.redo)
     judge = Judge(arguments.despite)
-    world = World(arguments.machines or steps.size_of(arguments.seed), judge, kept / "requests.log")
+    size = arguments.machines or steps.size_of(arguments.seed)
+    world = World(size, judge, kept / "requests.log", arguments.redo)
     try:
         try:
             walk(world, arguments.seed, route, arguments.seconds)

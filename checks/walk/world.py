@@ -32,10 +32,10 @@ def create_table(cluster: Cluster, field: str) -> None:
 
 
 class World:
-    def __init__(self, size: int, judge: Judge, record: Path) -> None:
+    def __init__(self, size: int, judge: Judge, record: Path, keeps_log: bool) -> None:
         self.size, self.random, self.steps_taken = size, Random(), 0
         self.machines = [Machine(number + 1) for number in range(size + SPARES)]
-        self.cluster, self.judge = Cluster(self.machines[:size]), judge
+        self.cluster, self.judge = Cluster(self.machines[:size], keeps_log), judge
         self.members = self.cluster.members
         self.load = Load(self.cluster, self.judge, self.machines, record)
         self.last_confirmed, self.is_saved_thrice = "", False
