@@ -923,9 +923,9 @@ def drain_and_join(lab):
     return survives(lab, "D49")
 
 
-@scenario("restore")
-@scenario("restore-after-reboot", 5, standard=False)
-@scenario("restore-after-reboot-of-four", 4, standard=False)
+@scenario("restore", redo="off")
+@scenario("restore-after-reboot", 5, standard=False, redo="off")
+@scenario("restore-after-reboot-of-four", 4, standard=False, redo="off")
 def restore(lab, rebooted=0):
     """A checkpoint is taken under load while a member trails. Then everything dies. What is restored must have held during the checkpoint.
     In the other forms, five or four nodes come back with the same disks and an empty /dev/shm, as after a reboot or on machines from one snapshot."""

@@ -10,7 +10,7 @@ import sys
 
 from sandbox import FARLINE, conclude, farline, start, until
 
-SIZES = ("--memory", "10MiB", "--history", "1MiB")
+SIZES = ("--memory", "10MiB", "--history", "1MiB", "--redo", "off")
 
 
 def is_spread():

@@ -8,7 +8,7 @@ import sys
 
 from sandbox import FARLINE, conclude, farline, start, until
 
-SIZES = ("--memory", "64MiB", "--history", "1MiB")
+SIZES = ("--memory", "64MiB", "--history", "1MiB", "--redo", "off")
 
 
 def shows():

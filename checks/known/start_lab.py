@@ -21,6 +21,7 @@ from pathlib import Path
 FARLINE = os.path.abspath(shutil.which(os.environ.get("FARLINE", "target/release/farline")) or "farline")
 CONTROL = "--control" in sys.argv
 SMALL = "--memory 128MiB --history 8MiB --log 16MiB --agent-threads 1"
+UNLOGGED = f"{SMALL} --redo off"
 INIT = (
     "import signal, time; signal.signal(signal.SIGCHLD, signal.SIG_IGN); print(flush=True); time.sleep(3000)"
 )
@@ -181,13 +182,13 @@ class Machine:
         return self.home / ".config/farline/lab.secret"
 
     def found(self, nodes, options=""):
-        self.command = f"farline start --nodes {nodes} --data {self.data} {SMALL} {options}"
+        self.command = f"farline start --nodes {nodes} --data {self.data} {UNLOGGED} {options}"
         self.must(self.command, quiet=True)
         self.cluster = f"farline://{self.address}:7401/lab"
 
     def join(self, first, nodes, options=""):
         self.command = (
-            f"farline start --join {first.cluster} --nodes {nodes} --data {self.data} {SMALL} {options}"
+            f"farline start --join {first.cluster} --nodes {nodes} --data {self.data} {UNLOGGED} {options}"
         )
         self.must(f"{self.command} < {first.secret}", quiet=True)
         self.cluster = first.cluster

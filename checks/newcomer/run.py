@@ -57,7 +57,7 @@ def await_checkpoint(machine: Machine) -> None:
 
 def first_day(machines: list[Machine]) -> None:
     machines[0].run("[ $(id -u) != 0 ] && farline --version")
-    assert "5 nodes are serving" in start(machines, "--checkpoint-every 5s")
+    assert "5 nodes are serving" in start(machines, "--redo off --checkpoint-every 5s")
     secret = (machines[0].home / SECRET).read_bytes().strip()
     for machine in machines[:5]:
         assert all(secret not in (it / "cmdline").read_bytes() for it in machine.processes())
@@ -82,7 +82,7 @@ def first_day(machines: list[Machine]) -> None:
 
 def after_the_power_cut(machines: list[Machine]) -> None:
     second = machines[1]
-    assert "have been restarted" in start(machines, "--checkpoint-every 5s")
+    assert "have been restarted" in start(machines, "--redo off --checkpoint-every 5s")
     command = printed(second.run("farline status", status=1), "farline restore")
     taken = json.loads(second.run(f"{command} --json"))["unix_milliseconds"] / 1000
     notes = [line.split() for line in (second.home / "acknowledged").read_text().splitlines()]
@@ -150,7 +150,7 @@ def full_disk(machines: list[Machine]) -> None:
     for machine in machines[:5]:
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "none", machine.home], check=True)
     first = machines[0]
-    start(machines, "--checkpoint-every 3s")
+    start(machines, "--redo off --checkpoint-every 3s")
     first.run("farline table create kept --records 9 label:u64 && farline update kept 7.label=42")
     asked_for = json.loads(first.run("farline checkpoint --json"))["name"]
     load = bench(first, "--records 400000 --workers 2 --seconds 30")

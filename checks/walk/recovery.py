@@ -14,9 +14,9 @@ from world import PATIENCE_SECONDS, World, insist
 GRACE_SECONDS = 6
 
 
-def restore_command(world: World) -> str:
+def restore_command(world: World, checkpoint: str = "newest") -> str:
     """It is always safe: it gives up no member that answers, and no table of a cluster that serves."""
-    return f"restore --checkpoint newest --confirm-ended --nodes {len(world.members)}"
+    return f"restore --checkpoint {checkpoint} --confirm-ended --nodes {len(world.members)}"
 
 
 def shelf_options() -> str:
@@ -73,8 +73,9 @@ class Recovery:
         """The first is plain. Later ones have the disks that were taken away, and then name a checkpoint."""
         world = self._world
         newest = disks.own_checkpoints(world.machines)[-1]
-        options = ["", shelf_options(), f"{shelf_options()} --checkpoint {newest}"]
-        world.cluster.command(world.members[0], restore_command(world) + options[self._restores % 3], 40)
+        plain, named = restore_command(world), restore_command(world, newest)
+        commands = [plain, plain + shelf_options(), named + shelf_options()]
+        world.cluster.command(world.members[0], commands[self._restores % 3], 40)
         self._restores += 1
 
 
@@ -99,7 +100,7 @@ def begin_anew(world: World) -> bool:
         def restore() -> bool:
             first = world.members[0]
             for name in reversed(disks.own_checkpoints(world.machines)):
-                words = f"{restore_command(world)}{shelf_options()} --checkpoint {name}"
+                words = restore_command(world, name) + shelf_options()
                 if world.cluster.command(first, words).status == 0 or name == world.last_confirmed:
                     break
             return world.load.read(first)

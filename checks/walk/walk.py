@@ -32,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--despite", action="append", default=[], metavar="WORDS", help="pass such a breach by"
     )
-    parser.add_argument("--redo", action="store_true", help="the nodes keep a redo log")
+    parser.add_argument("--redo", action="store_true", help="the nodes keep their redo logs, as by default")
     return parser.parse_args()
 
 

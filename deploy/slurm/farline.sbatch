@@ -61,6 +61,8 @@ export FARLINE_SECRET_FILE=$folder/secret
 # the network is trusted.
 export FARLINE_TLS=${FARLINE_TLS:-on}
 read -ra options <<<"${FARLINE_NODE_OPTIONS-}"
+# The folder is on one file server, and the next job has other machines, so only checkpoints are of use.
+[[ ${options[*]-} == *--redo* ]] || options+=(--redo off)
 
 # A step for each machine, so that one machine's end takes nothing else with it. It has a session of its own, since
 # srun would pass a terminal's signals on to the node. And it is not to inherit the size of the job's tasks.
@@ -130,7 +132,7 @@ trap '' INT HUP QUIT
 # Somebody else may have stopped the cluster. Only a supervisor's word shows that, since steps also end in other ways.
 is_stopped() { grep -hs '^the cluster has been stopped' "$folder"/farline-*.log >"$folder/stop.out"; }
 try_to_stop() {
-  setsid farline stop >"$folder/stop.out" 2>>"$folder/stop.log" &
+  setsid farline stop --checkpoint >"$folder/stop.out" 2>>"$folder/stop.log" &
   steps+=($!)
   while is_running $! && is_running "${node_steps[@]}"; do sleep 0.2 || true; done
   ! is_running $! && wait $! && cat "$folder/stop.out"

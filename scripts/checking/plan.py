@@ -94,7 +94,8 @@ def long_steps() -> list[Step]:
         'checks/newcomer/run.py "$(ls -t dist/*.whl | head -1)" "$CARGO_TARGET_DIR/debug/farline-machines"'
     )
     newcomer = Step("newcomer", f"{PLAIN} {stories}", [wheel])
-    walk = Step("walk", f"{RELEASED} checks/walk/run 1 200", [BUILD_RELEASE], [wheel, newcomer])
+    walks = "checks/walk/run 1 200 && checks/walk/run 1 200 --redo"
+    walk = Step("walk", f"{RELEASED} {walks}", [BUILD_RELEASE], [wheel, newcomer])
     return [*first, known, audit, examiner, wheel, newcomer, walk]
 
 

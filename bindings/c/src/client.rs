@@ -178,6 +178,13 @@ pub extern "C" fn farline_set_timeout(client: Option<&FarlineClient>, seconds: f
     })
 }
 
+/// Waits until every change that any client had seen before this call is on the disks of three machines. It then outlasts a
+/// power cut. After FARLINE_TIMED_OUT, the message says what it was waiting for.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_sync(client: Option<&FarlineClient>) -> FarlineError {
+    guard(|| enter(client)?.sync())
+}
+
 /// What this client has seen so far.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_counters(

@@ -346,6 +346,10 @@ impl Client {
         self.change(python, receipt, |client| farline_keyed::drop_table(client, &table.0))
     }
 
+    fn sync(&self, python: Python<'_>) -> PyResult<()> {
+        self.call(python, farline::Client::sync)
+    }
+
     fn snapshot(&self, python: Python<'_>, table: Option<&Table>) -> PyResult<Snapshot> {
         let keep = |client: &mut farline::Client| match table {
             Some(table) => client.snapshot_of(&table.0),

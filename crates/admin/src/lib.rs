@@ -57,8 +57,7 @@ pub use farline_protocol::model::activity::{
 pub use farline_protocol::model::damaged::is_copy as is_damaged_copy;
 pub use farline_protocol::model::durability::{Durability, TroubledDisk};
 pub use jobs::Progress;
-#[doc(hidden)]
-pub use recover::{Phase, Prospect, Recover, Recovered, prospect, recover};
+pub use recover::{Phase, Prospect, Recover, Recovered, await_comeback, prospect, recover};
 pub use remnants::PerhapsOld;
 pub use repair::{Repair, StoreState, repair};
 pub use restore::table::{RestoreTable, restore_table};

@@ -1,8 +1,9 @@
 //! Asks how a cluster stands with coming back from its redo logs, and gives the order if it waits for one.
 
 use crate::restore::read_configuration;
+use crate::resume;
 use farline::rpc::{self, Rpc};
-use farline::{Client, Error, Result};
+use farline::{Client, Error, Options, Result};
 use farline_config::ClusterName;
 use farline_protocol::map::Configuration;
 use farline_protocol::wire::comeback::Order;
@@ -65,6 +66,37 @@ fn ask(client: &mut Client, stored: &Configuration, order: Option<&Order>) -> Op
 /// How the cluster stands, if its nodes keep redo logs and have found that it cannot go on from their memory.
 pub fn prospect(cluster: &str) -> Option<Prospect> {
     ask(&mut rpc::open_without_map(cluster).ok()?, &stored(cluster).ok()?, None)
+}
+
+/// Fails if the cluster may yet come back from its redo logs, which a new cluster would delete.
+pub(crate) fn require_no_prospect(cluster: &str) -> Result<()> {
+    prospect(cluster).map_or(Ok(()), |it| {
+        Err(Error::Invalid(format!(
+            "the nodes' redo logs may have later updates than any checkpoint, so nothing was restored ({}); \
+             `farline status` says how the cluster comes back from them, and a forced restore can then replace its tables",
+            it.reason
+        )))
+    })
+}
+
+/// Waits while the cluster is coming back from its redo logs. Returns its tables, if it has come of those and has any.
+pub fn await_comeback(cluster: &str) -> Option<Vec<String>> {
+    let started = Instant::now();
+    let stored = loop {
+        let stored = stored(cluster).ok()?;
+        // The nodes may only just have been started, and have yet to find each other.
+        match prospect(cluster).map(|it| it.phase) {
+            Some(Phase::Reading | Phase::Recovering) => {}
+            phase if (phase.is_some() || stored.awaits_redo_logs()) && started.elapsed() < PATIENCE => {}
+            _ => break stored,
+        }
+        std::thread::sleep(ASKING_INTERVAL);
+    };
+    stored.map().filter(|map| map.has_come_back())?;
+    let mut client =
+        Client::connect_with(cluster, Options { timeout: PATIENCE, ..Options::default() }).ok()?;
+    let tables = Vec::from_iter(client.tables().ok()?.iter().map(|table| table.name().to_owned()));
+    (!tables.is_empty() && !resume::is_due(&mut client).ok()?).then_some(tables)
 }
 
 /// Takes the whole cluster back to the last state that its disks have, and waits until it serves. The members that still

@@ -39,7 +39,6 @@ pub struct Stopped {
     /// What has every acknowledged update. There is none if the redo logs have, or if the cluster had no tables.
     pub checkpoint: Option<Checkpoint>,
     /// Whether the redo logs have every acknowledged update, so that the same disks bring the cluster back by themselves.
-    #[doc(hidden)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_in_log: bool,
     /// How many nodes have ended.
@@ -50,7 +49,7 @@ pub struct Stopped {
     pub is_map_cleared: bool,
 }
 
-/// Has the cluster refuse all changes with [`Error::Stopping`], takes a checkpoint as
+/// Has the cluster refuse all changes with [`Error::Stopping`], waits for the redo logs or else takes a checkpoint as
 /// [`checkpoint_keeping`](crate::Admin::checkpoint_keeping) does, and ends the nodes. Reads go on until then.
 ///
 /// If the checkpoint fails, no node ends, and changes are taken again. So they are a few seconds after this process has died.
@@ -60,7 +59,6 @@ pub fn stop(cluster: &str, keep: NonZeroUsize, observe: impl FnMut(Progress)) ->
 }
 
 /// The same. Unless it `wants_checkpoint`, it takes one only if the redo logs cannot bring the cluster back (P16).
-#[doc(hidden)]
 pub fn stop_saving(
     cluster: &str,
     keep: NonZeroUsize,
@@ -310,7 +308,9 @@ fn dismiss(
             if let Ok(Response::Rejected(reason)) = response {
                 return Err(Error::Partial(format!("node {node} has not ended, since {reason}")));
             }
-            running.extend((response.is_ok() || is_lingering(&node)).then_some(node));
+            // A process that has started since holds nothing.
+            let has_obeyed = matches!(response, Ok(Response::Done));
+            running.extend((has_obeyed || is_lingering(&node)).then_some(node));
         }
         if running.is_empty() {
             return Ok(());

@@ -83,7 +83,7 @@ pub struct Tuning {
     /// How much a node reorders reads and holds back writes, as a network card might: mild, or harsh for tests
     #[arg(long, value_name = "LEVEL", default_value_t = Plan::default().disorder)]
     pub disorder: Disorder,
-    /// How long after one checkpoint the next is taken unasked, such as 90s or 2h, or never [default: 15m]
+    /// How long after one checkpoint the next is taken unasked, such as 90s or 2h, or never [default: never, or 15m without a redo log]
     #[arg(long, value_name = "TIME", value_parser = parse_interval)]
     pub checkpoint_every: Option<Duration>,
     // It keeps every acknowledged record whole on each of its three holders, so that a salvage after a third crash loses
@@ -94,24 +94,12 @@ pub struct Tuning {
     #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true, action = clap::ArgAction::Set)]
     #[arg(default_value_t = false, default_missing_value = "true", hide_possible_values = true)]
     pub wait_for_all: bool,
-    // It puts every update on three disks a moment after it is acknowledged, which is what a recovery from a power cut
-    // will start from. It is off and hidden because nothing comes back from the log yet, so it only costs processor time
-    // and disk (journal/redo-log.md). Give it to test or to measure the log, and check that with `verify --disks`.
-    /// Keep a redo log: on for one in the data directory, off, or another directory. `up` gives each node a directory
-    /// within that
-    #[arg(long, value_name = "on|off|DIRECTORY", default_value = "off", hide = true, value_parser = parse_redo)]
-    pub redo: Redo,
-}
-
-impl Tuning {
-    /// P17: beside a redo log, checkpoints are only backups, and none is taken unasked. Zero stands for never.
-    pub fn checkpoint_interval(&self) -> Duration {
-        self.checkpoint_every.unwrap_or(if self.redo == Redo::Off {
-            Duration::from_mins(15)
-        } else {
-            Duration::ZERO
-        })
-    }
+    // Off saves 0.7 CPU-µs a move, and a disk of four times the tables (journal/stopping-with-a-log.md). Give that where the
+    // records can be loaded again.
+    /// The redo log, from which the cluster comes back after a power cut: on, off, or a directory other than the data
+    /// directory. `up` gives each node a directory within that [default: on, if the node has a data directory]
+    #[arg(long, value_name = "on|off|DIRECTORY", value_parser = parse_redo)]
+    pub redo: Option<Redo>,
 }
 
 /// Where a node keeps its redo log.
@@ -124,11 +112,11 @@ pub enum Redo {
 
 impl Redo {
     /// What `up` passes on to one of its nodes.
-    pub fn for_node(&self, number: usize) -> Option<PathBuf> {
+    pub fn for_node(&self, number: usize) -> PathBuf {
         match self {
-            Redo::Off => None,
-            Redo::InData => Some("on".into()),
-            Redo::In(path) => Some(path.join(format!("node-{number}"))),
+            Redo::Off => "off".into(),
+            Redo::InData => "on".into(),
+            Redo::In(path) => path.join(format!("node-{number}")),
         }
     }
 }

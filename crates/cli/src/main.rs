@@ -82,9 +82,8 @@ enum Command {
     /// Write one committed state of all tables to the nodes' disks, while traffic goes on, or list those there are
     Checkpoint(checkpoint::Arguments),
     /// Wait until every change so far is on the disks of three machines
-    #[command(hide = true)]
     Sync(sync::Arguments),
-    /// Refuse further updates, take a checkpoint, and only then end the nodes
+    /// Refuse further updates, save all, and only then end the nodes
     Stop(stop::Arguments),
     /// Bring a checkpoint back, on any number of nodes, or one table of it
     Restore(restore::Arguments),
@@ -93,7 +92,6 @@ enum Command {
     /// Keep the records after the configuration store went back or was emptied, if `status` asks for it
     Repair(repair::Arguments),
     /// Bring the cluster back from its redo logs, if it does not come back by itself
-    #[command(hide = true)]
     Recover(recover::Arguments),
     /// Compare all replicas at one committed state
     Verify(verify::Arguments),

@@ -20,6 +20,7 @@ use crate::cluster::ClusterArguments;
 
 /// How often a node checks whether its cluster's directory is still there.
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+const CHECKPOINT_INTERVAL: Duration = Duration::from_mins(15);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,10 +35,10 @@ pub struct Arguments {
     /// Where others reach this node [default: where it listens]
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve)]
     advertise: Option<SocketAddr>,
-    // It allows checkpoints, the only thing that outlasts a power cut (journal/checkpoints.md). It is unset because
+    // It allows the redo log and checkpoints, which outlast a power cut (journal/checkpoints.md). It is unset because
     // no folder can be assumed to be local and to have room for two. Give it whenever the records cannot be loaded
     // again. No cost was measured while no checkpoint is being taken.
-    /// Where this node keeps its part of checkpoints. None can be taken unless every node has its own
+    /// Where this node keeps its redo log and its part of checkpoints. Every node needs its own
     #[arg(long, value_name = "DIRECTORY")]
     data: Option<PathBuf>,
     // It lets a node outlive `farline up`, which alone gives it. It is off so that a service manager or Ctrl-C can
@@ -129,14 +130,17 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
     // That is how a supervisor tells its node of etcd's members, if the home directory cannot be written.
     let supervisors = arguments.data.iter().map(|data| data.join("start"));
     supervisors.filter(|it| it.is_dir()).for_each(farline_config::also_remember_in);
-    let scheduling = Scheduling {
-        interval: settings.tuning.checkpoint_interval(),
-        take: farline_admin::take_scheduled_checkpoint,
-    };
-    let redo = match settings.tuning.redo {
+    let usual = if arguments.data.is_some() && !arguments.temporary { Redo::InData } else { Redo::Off };
+    let redo = match settings.tuning.redo.unwrap_or(usual) {
         Redo::Off => None,
         Redo::InData => Some(arguments.data.as_ref().context("a redo log needs --data")?.join(REDO_FOLDER)),
         Redo::In(path) => Some(path),
+    };
+    // P17: beside a redo log, checkpoints are only backups.
+    let usual = if redo.is_some() { Duration::ZERO } else { CHECKPOINT_INTERVAL };
+    let scheduling = Scheduling {
+        interval: settings.tuning.checkpoint_every.unwrap_or(usual),
+        take: farline_admin::take_scheduled_checkpoint,
     };
     farline_node::run(farline_node::Options {
         cluster,

@@ -67,6 +67,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         return reporting
             .print(&serde_json::json!({"tables": []}), |_| println!("the cluster serves, with no tables"));
     }
+    // A script may restore after every start, as it must without a redo log.
+    let is_plain = table.is_none() && checkpoint.is_none() && !force;
+    if let Some(tables) = is_plain.then(|| farline_admin::await_comeback(&cluster.to_string())).flatten() {
+        return reporting.print(&serde_json::json!({"tables": tables}), |_| {
+            println!("no checkpoint was needed, since the redo logs have brought back {}", tables.join(", "))
+        });
+    }
     if let ClusterName::Directory(path) = cluster {
         // It may have had more nodes before.
         let is_named = checkpoint.as_deref().is_some_and(|it| it != farline_admin::NEWEST);

@@ -14,9 +14,9 @@ pub struct Arguments {
     #[command(flatten)]
     saving: Saving,
     // It lets the records come back on other machines, or on fewer. It is off because it takes as long as any checkpoint,
-    // where the redo logs take a second (journal/stopping-with-a-log.md). It is hidden for as long as `--redo` is.
-    /// Take a checkpoint even if the redo logs have every update
-    #[arg(long, hide = true)]
+    // where the redo logs take a second (journal/stopping-with-a-log.md).
+    /// Take a checkpoint even if the redo logs have every update, in order to start again on other machines or without the log
+    #[arg(long)]
     checkpoint: bool,
 }
 

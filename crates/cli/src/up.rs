@@ -38,7 +38,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         waits_for_all: wait_for_all,
         ..Plan::default()
     };
-    let site = |node| Site { redo: redo.for_node(node), ..Site::default() };
+    let site = |node| Site { redo: redo.as_ref().map(|it| it.for_node(node)), ..Site::default() };
     let mut cluster = LocalCluster::launch_at(&this_program()?, cluster.directory()?, plan, site)?;
     if let Some(prospect) = cluster.wait_until_settled()? {
         let advice = recover::explain(&prospect, cluster.name());

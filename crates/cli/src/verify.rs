@@ -13,9 +13,9 @@ use crate::{progress, salvage};
 pub struct Arguments {
     #[command(flatten)]
     reporting: Reporting,
-    // It is hidden for as long as `--redo` is (journal/redo-log.md), and chooses what is done.
+    // It chooses what is done.
     /// Replay the redo logs in these directories, and compare them with the cluster, or with each other if none is named
-    #[arg(long, value_name = "DIRECTORY", num_args = 1.., hide = true)]
+    #[arg(long, value_name = "DIRECTORY", num_args = 1..)]
     disks: Vec<PathBuf>,
 }
 

@@ -69,7 +69,10 @@ fn a_cluster_that_is_moved_keeps_its_own_map_and_checkpoints_though_another_take
     moved("checkpoint");
     let disks = fs::read_dir(sandbox.path("lab/data")).unwrap();
     let files = disks.flat_map(|disk| fs::read_dir(disk.unwrap().path()).unwrap());
-    assert_eq!(files.count(), 0, "it has written in the other cluster's directory");
+    let strays = files.filter(|it| it.as_ref().unwrap().file_name() != "redo");
+    assert_eq!(strays.count(), 0, "it has written in the other cluster's directory");
+    moved("sync");
+    moved("verify --disks moved/data/node-0/redo");
 
     let name = sandbox.path("moved").to_str().unwrap().to_owned();
     signal(common::map(&name).members[0].pid, Signal::KILL);

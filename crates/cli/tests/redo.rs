@@ -137,7 +137,8 @@ fn a_disk_whose_files_are_deleted_stops_no_update_and_is_written_anew() {
         wait_until("it has new files", || !logged.files(0).is_empty());
         assert_eq!(records(&logged.await_three_copies()), 3000);
 
-        fs::remove_dir_all(logged.disk(1)).unwrap();
+        // The node may add a file meanwhile.
+        wait_until("the folder has gone", || fs::remove_dir_all(logged.disk(1)).is_ok());
         wait_until("status names it", || logged.troubles().contains("cannot be written"));
         await_transfers();
     });
@@ -219,7 +220,7 @@ fn status_says_how_far_durable_is_behind_and_names_a_disk_that_holds_it_back() {
 #[test]
 fn status_says_nothing_of_a_log_that_is_off() {
     let sandbox = Sandbox::new();
-    succeed(&mut sandbox.farline("up --cluster c --nodes 3"));
+    succeed(&mut sandbox.farline("up --cluster c --nodes 3 --redo off"));
     let (text, object) = (
         succeed(&mut sandbox.farline("status --cluster c")),
         json(&mut sandbox.farline("status --cluster c")),
@@ -324,6 +325,28 @@ fn without_two_disks_status_names_the_one_command_that_brings_it_back() {
 }
 
 #[test]
+fn a_restore_leaves_alone_the_logs_of_a_local_cluster_that_waits_for_an_operator() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+    let run = |arguments: &str| succeed(&mut farline(arguments));
+    let steps = ["up --nodes 4", "table create t --records 9 a:u64", "checkpoint", "update t 7.a=5", "sync"];
+    steps.into_iter().for_each(|it| _ = run(it));
+    let pids = sandbox.processes();
+    [Signal::STOP, Signal::KILL].into_iter().for_each(|it| pids.iter().for_each(|&pid| signal(pid, it)));
+    wait_until("they have ended", || sandbox.processes().is_empty());
+    fs::remove_dir_all(sandbox.path("c/data/node-1/redo")).unwrap();
+    let advice = String::from_utf8(farline("up --nodes 4").output().unwrap().stderr).unwrap();
+    for restore in ["restore --checkpoint newest --confirm-ended", "restore --empty"] {
+        fail(&mut farline(restore), "redo logs may have later updates");
+    }
+    succeed(&mut sandbox.farline(advice.split_once("\n  farline ").expect(&advice).1.trim()));
+    assert_eq!(run("get t 7").trim(), "7: a=5");
+    run("restore --checkpoint newest --force");
+    assert_eq!(run("get t 7").trim(), "7: a=0");
+    run("down --discard-checkpoints");
+}
+
+#[test]
 fn a_salvage_goes_on_without_three_disks_and_its_losses_outlast_a_power_cut() {
     let mut logged = Logged::start(5);
     logged.confirm_a_total();
@@ -367,18 +390,13 @@ fn while_members_live_status_says_what_a_recovery_and_a_salvage_would_each_lose(
 fn a_local_cluster_is_stopped_into_a_checkpoint_and_down_removes_its_logs() {
     let sandbox = Sandbox::new();
     let run = |arguments: &str| succeed(&mut sandbox.farline(&format!("{arguments} --cluster c")));
-    for arguments in [
-        "up --nodes 3 --redo on",
-        "table create t --records 9 a:u64",
-        "update t 7.a=5",
-        "sync",
-        "stop",
-        "down",
-    ] {
+    for arguments in
+        ["up --nodes 3", "table create t --records 9 a:u64", "update t 7.a=5", "sync", "stop", "down"]
+    {
         run(arguments);
     }
     assert!(!sandbox.path("c/data/node-0/redo").exists());
-    run("up --nodes 3 --redo on");
+    run("up --nodes 3");
     run("restore --checkpoint newest");
     assert_eq!(run("get t 7").trim(), "7: a=5");
     run("down --discard-checkpoints");

@@ -127,8 +127,8 @@ impl Machines {
 }
 
 #[test]
-fn the_records_come_back_by_themselves_after_a_stop_and_only_then() {
-    let machines = Machines::new(3);
+fn without_a_log_the_records_come_back_by_themselves_after_a_stop_and_only_then() {
+    let machines = Machines { sandbox: Sandbox::without_log(), ..Machines::new(3) };
     let run = |arguments| succeed(&mut machines.farline(1, arguments));
     machines.start_together(0..1);
     machines.start_together(1..3);

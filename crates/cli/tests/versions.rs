@@ -169,7 +169,8 @@ fn a_checkpoint_of_another_format_is_not_called_damaged() {
         .unwrap();
     succeed(&mut sandbox.farline("checkpoint --cluster lab"));
     for disk in fs::read_dir(sandbox.path("lab/data")).unwrap() {
-        let folder = fs::read_dir(disk.unwrap().path()).unwrap().next().unwrap().unwrap().path();
+        let mut folders = fs::read_dir(disk.unwrap().path()).unwrap().map(|it| it.unwrap().path());
+        let folder = folders.find(|it| !it.ends_with("redo")).unwrap();
         // Nothing can be assumed of what follows the first line.
         fs::write(folder.join("manifest"), [b"farline checkpoint 999\n", &[7; 100][..]].concat()).unwrap();
     }

@@ -11,7 +11,7 @@ impl Client {
     ///
     /// It usually takes a third of a second, and holds up no update. After a node is lost it waits for the rebuild, and with
     /// a bad disk until that is mended or drained. [`Error::TimedOut`] then says what it was waiting for.
-    #[doc(hidden)]
+    /// A cluster that keeps no redo log gives [`Error::Invalid`].
     pub fn sync(&mut self) -> Result<()> {
         self.sync_observing(|_| {})
     }

@@ -167,6 +167,13 @@ class Client(Reader, KeyedCalls):
         """Drops a table and frees its memory. A table that is gone already is no error."""
         carry_out(lambda receipt: self._client.drop_table(receipt, table._native), _nothing)
 
+    def sync(self) -> None:
+        """Waits until every change that any client had seen so far is on the disks of three machines.
+
+        Those changes then outlast a power cut. A TimedOutError says what it was waiting for.
+        """
+        self._client.sync()
+
     def snapshot(self) -> Snapshot:
         """The latest committed state, pinned. It costs about as much as one update."""
         return Snapshot(self._client, self._client.snapshot(None))

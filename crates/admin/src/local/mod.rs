@@ -77,7 +77,7 @@ pub struct Site {
     pub advertise: Option<SocketAddr>,
     /// Where its own links leave from.
     pub source: Option<Ipv4Addr>,
-    /// Where it keeps a redo log.
+    /// Its `--redo`. By default it keeps a redo log unless the cluster is temporary.
     pub redo: Option<PathBuf>,
 }
 

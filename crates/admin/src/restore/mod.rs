@@ -20,7 +20,7 @@ pub use empty::begin_empty;
 
 use crate::jobs::{self, Progress};
 use crate::surveyed::{self, Surveyed};
-use crate::{damaged, saved, schedule};
+use crate::{damaged, recover, saved, schedule};
 use census::Finding;
 use choice::Known;
 use farline::rpc::{Rpc, draw_random};
@@ -250,6 +250,7 @@ fn serving_cluster(
     let (wanted, (_, stored)) =
         (restore.wanted(&mut config_store, None)?, read_configuration(&mut config_store)?);
     let forerunner = stored.map().map(|map| map.cluster).or(surveyed::forerunner(&stored));
+    let spare_logs = || if restore.force { Ok(()) } else { recover::require_no_prospect(cluster) };
     if let Some(map) = stored.map() {
         let mut client = census::open(cluster)?;
         let (started, mut outsiders) = (Instant::now(), Vec::new());
@@ -260,6 +261,7 @@ fn serving_cluster(
             else {
                 return connect(false, None, others);
             };
+            spare_logs()?;
             let has_survivors = !holders.is_empty();
             require_ended(&holders, &succeeded, restore, &reason)?;
             if has_survivors && answering.len() < least_nodes {
@@ -303,10 +305,15 @@ fn serving_cluster(
             // Nor for one that has no room. After a power cut, more nodes may come.
             planned.transpose().or_else(|error| if has_survivors { Err(error) } else { Ok(None) })
         };
+        // More nodes may have started while the checkpoint was being read.
+        spare_logs()?;
         bootstrap::clear(&mut config_store, Surveyed::Map(map), has_changed, |before, next| {
             (next.founding, next.is_for_restore) = (plan(before.proposed.next())?, true);
             Ok(())
         })?;
+    } else {
+        // With no map to give up, the nodes that have logs would not found another cluster.
+        recover::require_no_prospect(cluster)?;
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
     bootstrap::await_founders(&mut config_store, forerunner, enough, true, has_changed)?;

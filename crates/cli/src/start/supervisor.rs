@@ -175,6 +175,8 @@ fn keep_node(machine: &Machine) {
         let crashed = Instant::now();
         watch = StopWatch::after_a_crash(plan, machine.has_served.load(Relaxed));
         if watch.sees_a_stop(|| crashed.elapsed() >= gap) {
+            // It may have lived to become a founder of the next cluster.
+            let _etcd_may_have_gone = farline_admin::withdraw(&plan.cluster(), plan.endpoint(0));
             break;
         }
         thread::sleep(gap.saturating_sub(crashed.elapsed()));

@@ -17,7 +17,7 @@ use crate::stopping::{await_service, spawn_nodes, start_nodes};
 
 /// Nodes that were started by hand serve one record.
 fn serving() -> (Lab, Vec<Child>) {
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     succeed(&mut lab.farline("secret"));
     // No other test takes these addresses while the power is off.
     let hosts = farline_lab::Hosts::loopback(3).hosts;
@@ -273,7 +273,7 @@ fn so_they_have_if_one_of_them_was_down_then() {
 }
 
 fn restore_a_grown_cluster(crashed: usize) {
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     succeed(&mut lab.farline("secret"));
     let start = |node: usize, founders: usize| {
         let options = format!("--nodes {founders} --machine m{node} --data data-{node} --memory 10MiB");

@@ -289,7 +289,7 @@ fn the_status_gives_the_clusters_own_checkpoint_as_the_last() {
 /// Only root can act for another user. For others, this shows that their own folders count in such a directory.
 #[test]
 fn a_folder_that_another_user_has_put_in_a_sticky_directory_is_no_checkpoint() {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::without_log();
     let folder = sandbox.path("data/checkpoint-9000-000000000000000a-1-70");
     fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join("confirmed"), "")).unwrap();
     let found = |mode| {

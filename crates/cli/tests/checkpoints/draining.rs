@@ -108,7 +108,7 @@ fn salvage_during_a_drain(is_made_good: bool) {
 /// The five have no room for the shards of one that is lost, so the log that the sixth took as a spare stays needed.
 #[test]
 fn a_drained_node_whose_log_is_needed_is_to_be_left_running() {
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     succeed(&mut lab.farline(&format!("up --nodes 5 --memory {} --history 1MiB", 77 << 16)));
     succeed(&mut lab.farline("table create g --records 131072 v:u64"));
     let mut node = lab.farline("node --agent-threads 1 --machine small --memory 1024");

@@ -24,13 +24,13 @@ struct Scene {
 
 impl Scene {
     fn in_directory() -> Scene {
-        let sandbox = Sandbox::new();
+        let sandbox = Sandbox::without_log();
         std::fs::create_dir(sandbox.path("lab")).unwrap();
         Scene::start(sandbox.path("lab").to_str().unwrap().to_owned(), sandbox)
     }
 
     fn in_etcd(etcd: &EtcdServer) -> Scene {
-        Scene::start(etcd.cluster("lab").to_string(), Sandbox::new())
+        Scene::start(etcd.cluster("lab").to_string(), Sandbox::without_log())
     }
 
     fn start(name: String, sandbox: Sandbox) -> Scene {
@@ -256,7 +256,7 @@ fn a_cluster_that_a_forced_restore_cannot_reach_is_spared_or_else_stops_serving(
 
 /// Starts a node that founds a cluster by itself, by way of `launcher`, and returns how it describes itself.
 fn found_cluster(launcher: &[&str], place: &str) -> (Scene, Member) {
-    let sandbox = Sandbox::new();
+    let sandbox = Sandbox::without_log();
     std::fs::create_dir(sandbox.path("lab")).unwrap();
     let name = sandbox.path("lab").to_str().unwrap().to_owned();
     let mut scene = Scene { name, sandbox, members: Vec::new(), nodes: Vec::new() };

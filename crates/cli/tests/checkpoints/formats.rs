@@ -66,7 +66,7 @@ fn assert_restores(sample: &str, tables: Vec<(&str, u64, Schema)>) {
     let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/checkpoints").join(sample);
     let disks = Vec::from_iter((0..5).map(|node| kept.join(format!("data/node-{node}"))));
     let folder = fs::read_dir(&disks[0]).unwrap().map(|entry| entry.unwrap().file_name()).max().unwrap();
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     lab.up(3);
     let restored = json(lab.farline("restore --checkpoint newest").arg("--from").args(disks));
     assert_eq!(format!("checkpoint-{}", restored["checkpoint"].as_str().unwrap()), folder.to_str().unwrap());

@@ -115,7 +115,7 @@ fn every_node_that_a_restore_has_counted_on_founds_the_new_cluster() {
 /// Each of these tables has one slot in every shard, so five founders' 128 shards would take twice the memory.
 #[test]
 fn a_restore_keeps_the_old_number_of_shards_if_more_would_not_fit() {
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     lab.up(3);
     let (mut client, schema) = (lab.client(), Schema::new().plain("bytes", Type::Bytes(4000)));
     (0..20).for_each(|number| _ = client.create_table(&format!("t{number}"), &schema, 1).unwrap());

@@ -45,7 +45,7 @@ pub fn with_room_for(checkpoints: f64, is_shared: bool, test: impl FnOnce(&Lab))
         assert!(succeed(command.env(IS_INSIDE, "1")).contains("1 passed"));
         return;
     }
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     let disks =
         if is_shared { vec![lab.sandbox.path("lab/data")] } else { (0..3).map(|it| lab.disk(it)).collect() };
     lab.up(3);

@@ -81,7 +81,7 @@ fn tables(client: &mut Client) -> [Table; 2] {
 
 impl Lab {
     pub fn new(nodes: usize) -> Lab {
-        let lab = Lab { sandbox: Sandbox::new() };
+        let lab = Lab { sandbox: Sandbox::without_log() };
         lab.up(nodes);
         create_tables(&mut lab.client());
         lab

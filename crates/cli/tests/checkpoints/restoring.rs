@@ -322,7 +322,7 @@ fn a_named_checkpoint_is_restored_without_a_data_directory_that_cannot_be_listed
 
 #[test]
 fn a_smaller_node_keeps_room_for_the_checkpoint_through_a_change_of_map() {
-    let lab = Lab { sandbox: crate::common::Sandbox::new() };
+    let lab = Lab { sandbox: crate::common::Sandbox::without_log() };
     succeed(&mut lab.farline("up --nodes 5 --memory 100MiB --history 1MiB"));
     let add = |machine: &str, memory: &str, count| {
         let mut node = lab.farline(&format!("node --agent-threads 1 --machine {machine} --memory {memory}"));

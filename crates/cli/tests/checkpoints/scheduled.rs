@@ -106,7 +106,7 @@ fn an_empty_mark_on_one_disk_does_not_make_a_scheduled_one_pass_for_one_that_was
 
 #[test]
 fn a_long_restore_holds_the_schedule_back_to_its_end() {
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     succeed(&mut lab.farline("up --nodes 3 --checkpoint-every 1s"));
     succeed(&mut lab.farline("table create labels --records 1 label:u64"));
     wait_until("a checkpoint is taken", || !listed(&lab).is_empty());
@@ -155,7 +155,7 @@ fn those_of_a_cluster_that_began_empty_do_not_displace_the_one_that_is_yet_to_be
 
 #[test]
 fn after_a_power_cut_status_gives_the_command_that_restores_what_the_nodes_saved_by_themselves() {
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     succeed(&mut lab.farline("secret"));
     // No other test has this address, so its ports stay free.
     let [_, a, b, c] = (std::process::id() | 1 << 23).to_be_bytes();

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use farline::rpc::Rpc;
 use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
 use farline_admin::KEEP;
-use farline_admin::local::{LocalCluster, Plan};
+use farline_admin::local::{LocalCluster, Plan, Site};
 use farline_config::SECRET_FILE_VARIABLE;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::StateId;
@@ -265,7 +265,7 @@ fn start_again_by_hand(lab: &Lab) -> LocalCluster {
     let plan = Plan { nodes: 3, ..Plan::default() };
     let mut nodes = LocalCluster::attach(FARLINE.as_ref(), lab.name().as_ref(), plan).unwrap();
     (0..3).for_each(|node| fs::rename(lab.disk(node), lab.disk(node + 3)).unwrap());
-    (0..3).for_each(|_| _ = nodes.add_node().unwrap());
+    (0..3).for_each(|_| _ = nodes.add_node_at(Site { redo: Some("off".into()), ..Site::default() }).unwrap());
     nodes
 }
 
@@ -296,7 +296,7 @@ pub fn await_service(sandbox: &Sandbox, cluster: &str, nodes: Vec<Child>) -> Vec
 
 #[test]
 fn with_etcd_the_nodes_end_with_success_and_a_plain_restore_brings_all_back() {
-    let (etcd, sandbox) = (EtcdServer::start(), Sandbox::new());
+    let (etcd, sandbox) = (EtcdServer::start(), Sandbox::without_log());
     let cluster = etcd.cluster("lab").to_string();
     let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster {cluster}"));
     succeed(&mut farline("secret"));
@@ -330,7 +330,7 @@ fn a_stop_that_wakes_beside_the_next_cluster_leaves_that_alone() {
 #[test]
 fn a_stop_of_two_machines_does_not_take_their_silence_for_their_end() {
     // This process needs the secret, and is told of it by a variable.
-    let (sandbox, Some(secret)) = (Sandbox::new(), std::env::var_os(SECRET_FILE_VARIABLE)) else {
+    let (sandbox, Some(secret)) = (Sandbox::without_log(), std::env::var_os(SECRET_FILE_VARIABLE)) else {
         let outer = tempfile::tempdir().unwrap();
         let mut again = run_again(&this_test());
         return assert!(
@@ -356,7 +356,7 @@ fn a_stop_of_two_machines_does_not_take_their_silence_for_their_end() {
 
 #[test]
 fn it_is_refused_if_no_node_has_a_data_directory() {
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     succeed(&mut lab.farline("secret"));
     let _nodes = start_nodes(&lab.sandbox, "lab", |_| false);
     create_tables(&mut lab.client());
@@ -367,7 +367,7 @@ fn it_is_refused_if_no_node_has_a_data_directory() {
 
 #[test]
 fn nodes_without_a_disk_keep_neither_the_schedule_nor_a_stop_from_saving() {
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     succeed(&mut lab.farline("secret"));
     let founders = spawn_nodes(&lab.sandbox, "lab", |node| {
         format!("--checkpoint-every 1s {}", if node == 1 { "--data data-1" } else { "" })
@@ -386,7 +386,7 @@ fn nodes_without_a_disk_keep_neither_the_schedule_nor_a_stop_from_saving() {
 
 #[test]
 fn a_cluster_without_tables_just_ends() {
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     lab.up(3);
     assert!(succeed(&mut lab.farline("stop")).contains("no tables to save"));
     assert_eq!(lab.sandbox.processes(), [0; 0]);
@@ -407,7 +407,7 @@ fn a_node_that_cannot_start_a_thread_keeps_no_other_from_saving() {
 
 #[test]
 fn a_stop_ends_no_node_if_some_shard_is_on_no_disk() {
-    let lab = Lab { sandbox: Sandbox::new() };
+    let lab = Lab { sandbox: Sandbox::without_log() };
     succeed(&mut lab.farline("secret"));
     let start = |node| {
         let data = if node == 0 { " --data data-0" } else { "" };

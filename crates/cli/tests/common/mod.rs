@@ -202,40 +202,52 @@ pub fn json(command: &mut Command) -> Value {
 
 /// A folder that is the home, working and temporary directory of the commands run in it. So all that they
 /// leave behind can be found: files are in it, and processes name it in their environment.
-pub struct Sandbox(TempDir);
+pub struct Sandbox {
+    folder: TempDir,
+    is_log_off: bool,
+}
 
 impl Sandbox {
     /// An empty one.
     pub fn new() -> Self {
         // The nodes that `farline up` leaves then become this program's children, so it can say how they ended.
         set_child_subreaper(Some(getpid())).unwrap();
-        Self(tempfile::tempdir().unwrap())
+        Self { folder: tempfile::tempdir().unwrap(), is_log_off: false }
+    }
+
+    /// One in which [`farline`](Self::farline) starts every node with `--redo off`, so that only checkpoints outlast it.
+    pub fn without_log() -> Self {
+        let mut sandbox = Self::new();
+        sandbox.is_log_off = true;
+        sandbox
     }
 
     /// A path inside it.
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.folder.path().join(name)
     }
 
     /// The `farline` command with these arguments, which are separated by spaces.
     pub fn farline(&self, arguments: &str) -> Command {
         let mut command = self.command();
         command.args(arguments.split(' '));
+        let starts_nodes = matches!(arguments.split(' ').next(), Some("up" | "node" | "start"));
+        command.args((self.is_log_off && starts_nodes).then_some("--redo=off"));
         command
     }
 
     /// The `farline` command, with no arguments yet.
     pub fn command(&self) -> Command {
         let mut command = Command::new(FARLINE);
-        command.current_dir(self.0.path()).stdin(Stdio::null());
-        command.env("HOME", self.0.path()).env("TMPDIR", self.0.path());
+        command.current_dir(self.folder.path()).stdin(Stdio::null());
+        command.env("HOME", self.folder.path()).env("TMPDIR", self.folder.path());
         command.env_remove("FARLINE_CLUSTER").env_remove(farline_config::SECRET_FILE_VARIABLE);
         command
     }
 
     /// The living processes that descend from its commands.
     pub fn processes(&self) -> Vec<u32> {
-        let mark = [b"TMPDIR=", self.0.path().as_os_str().as_bytes()].concat();
+        let mark = [b"TMPDIR=", self.folder.path().as_os_str().as_bytes()].concat();
         let pids =
             fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
         pids.filter(|pid| {
@@ -247,7 +259,7 @@ impl Sandbox {
 
     /// What is directly inside it.
     pub fn files(&self) -> Vec<PathBuf> {
-        fs::read_dir(self.0.path()).unwrap().map(|entry| entry.unwrap().path()).collect()
+        fs::read_dir(self.folder.path()).unwrap().map(|entry| entry.unwrap().path()).collect()
     }
 
     /// Fails the test if a process or a file is left.

@@ -3,26 +3,33 @@
 use std::fs;
 use std::thread;
 
-use crate::common::{json, succeed};
+use crate::common::{fail, json, succeed, wait_until};
 use crate::{Machines, WHOLE};
 
 /// Starts the three machines with `--redo`, and returns what they say.
-fn start_with(machines: &Machines, redo: &str, first: usize) -> Vec<String> {
+fn start_with(machines: &Machines, redo: &str) -> Vec<String> {
     thread::scope(|scope| {
         let start = |machine| scope.spawn(move || succeed(machines.start(machine).args(["--redo", redo])));
-        Vec::from_iter((first..3).map(start)).into_iter().map(|it| it.join().unwrap()).collect()
+        Vec::from_iter((0..3).map(start)).into_iter().map(|it| it.join().unwrap()).collect()
     })
 }
 
 fn serving() -> Machines {
     let machines = Machines::new(3);
-    succeed(machines.start(0).args(["--redo", "on"]));
-    start_with(&machines, "on", 1);
+    machines.start_together(0..1);
+    machines.start_together(1..3);
     machines.await_output("status", WHOLE);
     for arguments in ["table create graph --records 9 label:u64", "update graph 7.label=42"] {
         succeed(&mut machines.farline(1, arguments));
     }
     machines
+}
+
+/// Its node may add a file meanwhile.
+fn remove_log(machines: &Machines, machine: &str) {
+    wait_until("the log has gone", || {
+        fs::remove_dir_all(machines.folder(machine).with_file_name("redo")).is_ok()
+    });
 }
 
 /// Returns whether the stop has needed a checkpoint.
@@ -37,15 +44,15 @@ fn stop(machines: &Machines, arguments: &str) -> bool {
 fn a_stop_leaves_the_records_in_the_logs_and_nodes_without_those_found_no_empty_cluster() {
     let machines = serving();
     assert!(!stop(&machines, "stop"));
-    let said = start_with(&machines, "off", 0);
+    let said = start_with(&machines, "off");
     assert!(said.iter().all(|it| it.contains("in the redo logs")), "{said:?}");
     (0..3).for_each(|machine| machines.power_off(machine));
-    start_with(&machines, "on", 0);
+    start_with(&machines, "on");
     machines.await_output("get graph 7", "7: label=42");
 
     // That is the way to turn the log off.
     assert!(stop(&machines, "stop --checkpoint"));
-    start_with(&machines, "off", 0);
+    start_with(&machines, "off");
     machines.await_output("get graph 7", "7: label=42");
     assert!(json(&mut machines.farline(1, "status"))["durability"].is_null());
 }
@@ -54,8 +61,8 @@ fn a_stop_leaves_the_records_in_the_logs_and_nodes_without_those_found_no_empty_
 fn after_a_stop_one_command_goes_on_without_a_disk() {
     let machines = serving();
     assert!(!stop(&machines, "stop"));
-    fs::remove_dir_all(machines.folder("2").with_file_name("redo")).unwrap();
-    let said = start_with(&machines, "on", 0);
+    remove_log(&machines, "2");
+    let said = start_with(&machines, "on");
     assert!(said[..2].iter().all(|it| it.contains("farline recover")), "{said:?}");
     succeed(&mut machines.farline(0, &format!("recover --without {}:7400", machines.hosts[2])));
     machines.await_output("get graph 7", "7: label=42");
@@ -65,7 +72,7 @@ fn after_a_stop_one_command_goes_on_without_a_disk() {
 fn a_stop_takes_a_checkpoint_if_a_log_is_stuck_and_the_next_start_does_not_go_back_to_the_logs() {
     let machines = serving();
     succeed(&mut machines.farline(1, "sync"));
-    fs::remove_dir_all(machines.folder("2").with_file_name("redo")).unwrap();
+    remove_log(&machines, "2");
     succeed(&mut machines.farline(1, "update graph 7.label=43"));
     assert!(stop(&machines, "stop"));
     machines.start_together(0..3);
@@ -76,4 +83,20 @@ fn a_stop_takes_a_checkpoint_if_a_log_is_stuck_and_the_next_start_does_not_go_ba
     (0..3).for_each(|machine| machines.power_off(machine));
     machines.start_together(0..3);
     machines.await_output("get graph 7", "7: label=44");
+}
+
+#[test]
+fn after_a_power_cut_only_a_forced_restore_gives_the_logs_up() {
+    let machines = serving();
+    for arguments in ["checkpoint", "update graph 7.label=43", "sync"] {
+        succeed(&mut machines.farline(1, arguments));
+    }
+    machines.processes_with("\0node\0").into_iter().for_each(crate::common::stop);
+    (0..3).for_each(|machine| machines.power_off(machine));
+    ["1", "2"].into_iter().for_each(|machine| remove_log(&machines, machine));
+    machines.start_together(0..3);
+    let restore = "restore --checkpoint newest --confirm-ended";
+    fail(&mut machines.farline(1, restore), "redo logs may have later updates");
+    succeed(&mut machines.farline(1, &format!("{restore} --force")));
+    machines.await_output("get graph 7", "7: label=42");
 }

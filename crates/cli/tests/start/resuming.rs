@@ -21,7 +21,7 @@ fn serving(count: usize) -> Machines {
 
 fn stopped(count: usize) -> Machines {
     let machines = serving(count);
-    succeed(&mut machines.farline(1, "stop"));
+    succeed(&mut machines.farline(1, "stop --checkpoint"));
     machines.await_ending();
     machines
 }
@@ -82,9 +82,11 @@ fn the_others_finish_the_restore_of_a_machine_that_is_lost_while_it_loads() {
     (0..4).for_each(|machine| machines.start_together(machine..machine + 1));
     machines.await_output("status", "4 nodes, every shard has three complete replicas");
     fs::write(machines.sandbox.path("labels.csv"), "label\n".to_owned() + &"42\n".repeat(RECORDS)).unwrap();
-    for arguments in
-        [&format!("table create graph --records {RECORDS} label:u64"), "load graph labels.csv", "stop"]
-    {
+    for arguments in [
+        &format!("table create graph --records {RECORDS} label:u64"),
+        "load graph labels.csv",
+        "stop --checkpoint",
+    ] {
         succeed(&mut machines.farline(1, arguments));
     }
     machines.await_ending();
@@ -113,7 +115,7 @@ fn the_supervisor_of_a_node_that_crashes_during_a_stop_ends_too() {
     machines.start_together(3..4);
     machines.await_output("status", "4 nodes, every shard has three complete replicas");
     let data = machines.folder("2").parent().unwrap().to_owned();
-    let mut stop = machines.farline(1, "stop").spawn().unwrap();
+    let mut stop = machines.farline(1, "stop --checkpoint").spawn().unwrap();
     wait_until("all is saved", || {
         fs::read_dir(&data).unwrap().any(|it| it.unwrap().path().join("confirmed").exists())
     });

@@ -135,7 +135,7 @@ fn status_health_and_metrics_say_how_etcd_stands() {
             gauges.iter().all(|it| machines.scrape(0, "/metrics").contains(it))
         });
     };
-    await_words("replicas\ncheckpoints", "serving\n", 3, 1);
+    await_words("replicas\nredo log", "serving\n", 3, 1);
     // Its port stays open.
     stop(machines.etcd_on(2).unwrap());
     let silent = format!("loss of a machine: no member serves at {}:7401\n", machines.hosts[2]);

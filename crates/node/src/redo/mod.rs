@@ -23,7 +23,8 @@ pub fn remove_redo_log(data: &Path, is_discarded: bool) -> Result<()> {
     if !path.is_dir() {
         return Ok(());
     }
-    let mut directory = RedoDirectory::take(&path, None)?;
+    let mut directory = RedoDirectory::take(&path, None)
+        .with_context(|| format!("a node is using {}, or it cannot be opened", path.display()))?;
     let names = Vec::from_iter(directory.list()?.into_iter().map(|(name, _)| name));
     let is_log = |name: &&String| name.ends_with(".redo");
     if is_discarded || !names.iter().any(|name| is_log(&name)) {

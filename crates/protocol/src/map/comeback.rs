@@ -3,6 +3,7 @@
 use super::arrangement::{COPIES, Follower, Map, Placement};
 use super::configuration::{Configuration, Opened};
 use super::lineage::{GivenUp, Lineage, with};
+use crate::model::history::History;
 use crate::model::ids::MemberIndex;
 use crate::model::reach::Origin;
 use crate::model::receipt::Receipt;
@@ -10,6 +11,11 @@ use farline_verbs::rules::Rule;
 use std::sync::Arc;
 
 impl Map {
+    /// Whether its cluster has been founded by a recovery. No other counts so many cuts.
+    pub fn has_come_back(&self) -> bool {
+        self.began >= History::FIRST.next(0).first_cut()
+    }
+
     /// Places the shards of a first map where their chains are, or says which has none on a member with room. For each
     /// shard, the `sources` are the members with a chain of it, the best first, and whether that reaches the state.
     pub(crate) fn place_on_disks(

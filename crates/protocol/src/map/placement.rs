@@ -31,7 +31,8 @@ pub struct Succession<'a> {
     pub previous_epoch: Epoch,
     /// Its members. Those of the old map that are missing have ended, or have been given up.
     pub members: Vec<(Member, Standing)>,
-    /// Those of them that are late but stay: there is no doing without them, or they have been replaced and may only have paused.
+    /// Those of them that are late but stay: there is no doing without them, they have been replaced and may only have paused,
+    /// or a roll still has their disks.
     pub late: Vec<NodeId>,
     /// The memory that one replica of one shard takes, over all tables.
     pub shard_bytes: u64,

@@ -43,9 +43,9 @@ impl Ending {
 /// No update is acknowledged before every active member has applied it. So one that obeys has none that was not saved.
 pub fn obey(shared: &mut Shared, replica: &Replica, Dismissal { attempt, saved }: Dismissal) -> Response {
     let is_saved = |it: &Metadata| it.cut <= saved.cut || it.stop.is_some_and(|stop| stop.attempt == attempt);
-    if !replica.map().is_some_and(|map| saved.is_of_cluster(map.cluster))
-        || !replica.metadata().is_none_or(is_saved)
-    {
+    // It may be a founder of the next cluster, and so must not end.
+    let Some(map) = replica.map() else { return Response::NotNow("it belongs to no cluster".into()) };
+    if !saved.is_of_cluster(map.cluster) || !replica.metadata().is_none_or(is_saved) {
         return Response::Rejected(Rejection::Invalid("it may have updates that were not saved".into()));
     }
     end(shared);

@@ -3,7 +3,7 @@
 //! Neither names a roll, so neither grows with the cluster.
 
 use crate::model::history::History;
-use crate::model::ids::{CutNumber, ShardId};
+use crate::model::ids::{CutNumber, NodeId, ShardId};
 use crate::model::reach::Reach;
 use crate::model::receipt::{Claim, DiskId, ReceiptNumber};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,8 @@ pub struct Synced {
     pub spans: Vec<Span>,
     /// What is wrong with it, as far as its node knows.
     pub trouble: Option<String>,
+    /// The members that are draining, and whose disks its newest receipt has in neither roll. Every asker is told of these.
+    pub released: Vec<NodeId>,
 }
 
 impl Span {

@@ -18,7 +18,7 @@ pub use kept::tell_kept;
 use crate::Time;
 use crate::map::Map;
 use crate::model::durability::Durability;
-use crate::model::ids::CutNumber;
+use crate::model::ids::{CutNumber, NodeId};
 use crate::model::reach::{Keep, Origin};
 use crate::model::receipt::Receipt;
 use crate::node::context::{Shared, purpose};
@@ -88,10 +88,13 @@ impl Receipts {
         self.issuer.as_ref().map(|_| self.tidings)
     }
 
-    /// What its answer to a probe says, if it keeps a log. It is `asked` only by the sequencer, and answers under its own map.
-    pub fn answer(&self, shared: &Shared, asked: Option<&Map>) -> Option<Synced> {
+    /// What its answer to a probe says, if it keeps a log. It answers under its own `map`, and in full only to the sequencer.
+    pub fn answer(&self, shared: &Shared, map: Option<&Map>, is_in_full: bool) -> Option<Synced> {
         let feed = shared.feed.as_ref()?;
-        let Some(origin) = asked.map(origin_of) else { return Some(Synced::default()) };
+        let released = map.map_or(Vec::new(), |map| self.released(map));
+        let Some(origin) = map.filter(|_| is_in_full).map(origin_of) else {
+            return Some(Synced { released, ..Synced::default() });
+        };
         let known = Some(self).filter(|_| self.origin == origin);
         let is_ours =
             |&(first, _): &_| known.and_then(|it| it.receipt.as_ref()).is_some_and(|it| it.origin == first);
@@ -102,7 +105,14 @@ impl Receipts {
             receipt: feed.label().and_then(|it| it.receipt).filter(is_ours).map(|(_, number)| number),
             spans: Span::list(feed.reaches().iter().filter(|_| feed.origin() == origin), in_force),
             trouble: feed.trouble(shared.now),
+            released,
         })
+    }
+
+    fn released(&self, map: &Map) -> Vec<NodeId> {
+        let rolls = || self.receipt.iter().flat_map(|it| [&it.roll, &it.former]);
+        let is_enrolled = |address| rolls().flat_map(|roll| roll.disks()).any(|it| it.address == address);
+        map.members.iter().filter(|it| it.draining && !is_enrolled(it.address)).map(|it| it.id).collect()
     }
 
     /// `nodes` are those that it has probed.

@@ -41,10 +41,11 @@ impl<'a> Survey<'a> {
         self.nodes.iter().filter_map(holder).collect()
     }
 
-    /// The members' disks. One that has yet to name its own is taken to have the one that was `last` at its address.
+    /// The members' disks, but for those that have been drained. One that has yet to name its own is taken to have the one that was `last` at its address.
     /// There is no roll of fewer than three, since one failure could then stop `durable` for good.
     pub fn roll(&self, last: Option<&Receipt>) -> Option<Roll> {
-        let enrolled = self.members().filter_map(|(_, node @ Observed { member, status, .. })| {
+        let staying = self.members().filter(|&(index, _)| !self.is_drained(index));
+        let enrolled = staying.filter_map(|(_, node @ Observed { member, status, .. })| {
             let keeps_log = status.as_ref().is_none_or(|it| it.synced.is_some());
             let before = || last?.roll.disks().iter().find(|it| keeps_log && it.address == member.address);
             let disk = self.synced(node).and_then(|it| it.disk).or_else(|| Some(before()?.disk))?;
@@ -54,6 +55,12 @@ impl<'a> Survey<'a> {
     }
 
     pub fn is_on_three_machines(&self, numbers: RangeInclusive<ReceiptNumber>) -> bool {
-        machines(self.holders_of(numbers).into_values()) >= COPIES
+        let stays =
+            |it: &&Member| !it.draining || self.map.index_of(it.id).is_some_and(|it| !self.is_drained(it));
+        machines(self.holders_of(numbers).into_values().filter(stays)) >= COPIES
+    }
+
+    fn is_drained(&self, member: MemberIndex) -> bool {
+        self.map.members[member.index()].draining && self.map.is_drained(member)
     }
 }

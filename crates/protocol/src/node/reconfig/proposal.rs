@@ -418,9 +418,9 @@ impl Pass<'_> {
         // The rest are newcomers that stand in.
         inventories.resize(salvaged.members.len(), Some(Inventory::default()));
         let cast = self.casting.better(view, chosen).filter(|_| view.given_up.is_empty());
-        let paused =
-            survey.map.indexes().filter(|&it| view.may_wake(it)).map(|it| survey.map.members[it.index()].id);
-        let late = view.late(chosen).into_iter().chain(paused).collect();
+        let stays = |&it: &MemberIndex| view.may_wake(it) || (!chosen[it.index()] && view.is_disk_needed(it));
+        let staying = survey.map.indexes().filter(stays).map(|it| survey.map.members[it.index()].id);
+        let late = view.late(chosen).into_iter().chain(staying).collect();
         let mut succession = Succession {
             epoch: self.epoch,
             survey: Survey {

@@ -121,7 +121,8 @@ impl View<'_> {
             }
             Reason::ReplicasHaveCaughtUp => self.have_replicas_caught_up(),
             Reason::MemberIsUnneeded => members.any(|it| {
-                self.has_ended(it.index()) || (map.can_let_go(it, self.floor) && !self.may_wake(it))
+                self.has_ended(it.index())
+                    || (map.can_let_go(it, self.floor) && !self.may_wake(it) && !self.is_disk_needed(it))
             }),
             Reason::DrainBegins => map
                 .members

@@ -27,7 +27,7 @@ impl Reconfiguration {
             map: replica.map().map(|map| (map.cluster, map.epoch)),
             sealed: replica.sealed,
             inventory: replica.inventory(),
-            synced: self.receipts.answer(shared, None),
+            synced: self.receipts.answer(shared, replica.map().map(|map| &**map), false),
             has_metadata: replica.has_metadata(),
             is_behind: replica.is_behind(),
             log_percent: replica.log_percent(),
@@ -102,8 +102,8 @@ impl Reconfiguration {
                 .into_iter()
                 .for_each(|(map, tidings)| self.receipts.hear(map, tidings));
         }
-        let asked = probe.tidings.and(replica.map()).map(|map| &**map);
-        Status { synced: self.receipts.answer(shared, asked), ..self.status(shared, replica) }
+        let synced = self.receipts.answer(shared, replica.map().map(|map| &**map), probe.tidings.is_some());
+        Status { synced, ..self.status(shared, replica) }
     }
 
     pub fn durability(&self, shared: &Shared, replica: &mut Replica) -> Option<Durability> {

@@ -445,6 +445,23 @@ impl<'a> View<'a> {
             && self.detector.nodes[member.index()].was_replaced_unheard
     }
 
+    /// P6: whether a member that is draining must stay until the rolls do without its disk. If most of a roll left at once,
+    /// no receipt could ever come into force again.
+    pub fn is_disk_needed(&self, member: MemberIndex) -> bool {
+        let map = self.map();
+        let synced = |it: MemberIndex| self.detector.nodes[it.index()].status.as_ref()?.synced.as_ref();
+        let successors =
+            map.indexes().filter(|&it| !map.members[it.index()].draining && synced(it).is_some());
+        map.members[member.index()].draining
+            && self.responds(member.index())
+            && synced(member).is_some()
+            && !map
+                .active()
+                .filter_map(synced)
+                .any(|it| it.released.contains(&map.members[member.index()].id))
+            && successors.count() >= COPIES
+    }
+
     /// Whether the cuts have stopped for a member that is gone, and the `outsiders` that are to become active are all late.
     pub fn waits_for_late(&self, outsiders: &[usize]) -> bool {
         let is_gone = |it: &Observed| it.is_missing() || it.seems_to_have_ended();

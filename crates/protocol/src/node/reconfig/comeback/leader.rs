@@ -11,6 +11,7 @@ use crate::timing::{LEADER_PATIENCE, POLL_INTERVAL, SILENCE_LIMIT};
 use crate::wire::comeback::{Order, Phase, Prospect};
 use farline_verbs::Outbox;
 
+pub const FINDING: &str = "the nodes are finding each other";
 /// The pause after a round that has failed doubles so many times. Each round uses up the numbers of two histories.
 const DOUBLINGS_MAX: u32 = 6;
 
@@ -117,12 +118,12 @@ impl Leader {
             return reading(format!("the last try has failed, since {reason}"));
         } else if !store.has_settled() || now < store.proposal_seen_at + SILENCE_LIMIT {
             // C10: members that live may yet put a later map back. A rival's round is left the time to show itself too.
-            return reading("the nodes are finding each other".into());
+            return reading(FINDING.into());
         }
         match findings.verdict(order) {
             // Only if every member is accounted for can a further node make no difference.
             verdict if !self.muster.is_complete() && (verdict.is_err() || order.is_some()) => {
-                reading("the nodes are finding each other".into())
+                reading(FINDING.into())
             }
             Ok(verdict) if store.can_swap(now) => {
                 let round =

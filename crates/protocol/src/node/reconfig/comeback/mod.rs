@@ -22,7 +22,7 @@ use crate::wire::message::Response;
 use crate::wire::tags::Label;
 use attending::Attending;
 use farline_verbs::Outbox;
-use leader::Leader;
+use leader::{FINDING, Leader};
 
 #[derive(Debug, Default)]
 pub struct Comeback {
@@ -52,7 +52,9 @@ impl Comeback {
     /// Takes an operator's order, if this node leads.
     pub fn take_order(&mut self, now: Time, order: Option<Order>) -> Response {
         self.leader.iter_mut().zip(order).for_each(|(leader, order)| leader.take_order(now, order));
-        Response::Prospect(self.prospect(now).cloned())
+        let is_about_to_lead =
+            self.leads_at.map(|_| Prospect { reason: FINDING.into(), ..Prospect::default() });
+        Response::Prospect(self.prospect(now).cloned().or(is_about_to_lead))
     }
 
     /// A map has opened, so whatever was under way is over.

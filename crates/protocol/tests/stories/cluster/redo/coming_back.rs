@@ -22,7 +22,7 @@ impl Story {
     }
 
     #[track_caller]
-    fn await_that(&mut self, limit_ms: u64, mut is_so: impl FnMut(&mut Story) -> bool) {
+    pub fn await_that(&mut self, limit_ms: u64, mut is_so: impl FnMut(&mut Story) -> bool) {
         assert!(
             (0..limit_ms).any(|_| is_so(self) || (self.run(1), false).1),
             "it is not so after {limit_ms} ms"

@@ -146,6 +146,18 @@ fn a_durable_that_is_stuck_keeps_its_cut_on_the_disks_and_fills_none() {
 }
 
 #[test]
+fn most_members_can_be_drained_at_once_since_they_stay_until_the_rolls_do_without_them() {
+    let mut story = settled(7, sizes());
+    for node in 4..=7 {
+        story.rig.ask(Some(node), &Request::Drain);
+    }
+    story.await_that(10 * SOON_MS, |story| story.rig.map().members.len() == 3);
+    let cut = story.update(1);
+    story.run(2 * SOON_MS);
+    assert!(story.durable() >= cut);
+}
+
+#[test]
 fn an_idle_cluster_makes_no_receipts_and_writes_nothing_and_all_its_cuts_are_durable() {
     let mut story = settled(5, sizes());
     let files = |story: &Story| Vec::from_iter(story.disks.values().map(|disk| disk.files.clone()));
