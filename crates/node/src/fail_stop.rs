@@ -102,7 +102,7 @@ mod tests {
         let mut child = Command::new(std::env::current_exe().unwrap());
         let output = child.arg(std::thread::current().name().unwrap()).env(IN_CHILD, "").output().unwrap();
         let log = String::from_utf8_lossy(&output.stderr);
-        assert!(log.contains("the node stops: thread applier-0 panicked"), "{log}");
+        assert!(log.contains("the node stops: thread applier-1 panicked"), "{log}");
         assert_eq!(output.status.code(), Some(super::EXIT_STATUS));
     }
 }
