@@ -84,6 +84,23 @@ fn after_power_cuts_it_comes_back_to_one_committed_state_with_all_that_was_durab
     assert!(rare.is_empty(), "{summary}\nThese hardly happened: {rare:#?}");
 }
 
+fn salvaged(seed: u64) -> Script {
+    under_traffic(include_str!("salvaged-disks.ron"), seed)
+}
+
+#[test]
+fn a_salvage_loses_nothing_from_the_disks_that_was_durable() {
+    let summary = sweep(0..12, cores(), 1, |seed| run(&salvaged(seed), Detail::Quiet));
+    let trials = [
+        "judge: recoveries just after a salvage",
+        "judge: recoveries beside disks that a salvage has left out",
+    ];
+    assert!(
+        summary.violations.is_empty() && trials.iter().all(|&it| summary.counts.contains_key(it)),
+        "{summary}"
+    );
+}
+
 #[test]
 fn one_seed_with_disks_always_gives_the_same_run() {
     let [first, second] = [(); 2].map(|()| run(&Script::draw(DISK_SEEDS.start + 1), Detail::Quiet));

@@ -30,7 +30,8 @@ impl World {
         let (disks, (_, map)) =
             self.disks.as_mut().zip(self.maps.last()).expect("the run has disks and a map");
         disks.try_disks(map, &mut self.stage.diary)?;
-        let struck = disks.faulty.keys().map(|&address| machine_of(address)).collect::<BTreeSet<_>>();
+        let struck =
+            BTreeSet::from_iter(disks.faulty.keys().chain(disks.left_out.keys()).map(|&it| machine_of(it)));
         if struck.len() >= COPIES || !self.config_store.is_in_order() {
             self.stage.diary.count("comeback: not tried, after too many faults");
             return Ok(());

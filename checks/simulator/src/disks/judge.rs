@@ -62,6 +62,24 @@ fn stocks<'a>(disks: &[&'a Found]) -> Vec<&'a Stock> {
     disks.iter().map(|disk| &disk.stock).collect()
 }
 
+/// A salvage has begun the history of `origin`, in which nothing is durable yet. A recovery must still get as far as `owed`.
+pub fn require_inheritance(
+    disks: &[&Found],
+    origin: Origin,
+    shard_count: u16,
+    owed: CutNumber,
+) -> Result<(), Violation> {
+    let stocks = stocks(disks);
+    let proof = Proof(&stocks);
+    match proof.newest_receipt(origin.cluster).and_then(|receipt| proof.highest_cut(receipt, shard_count)) {
+        Some((_, cut)) if cut >= owed => Ok(()),
+        reached => Err(format!(
+            "cut {owed} was durable before a salvage, and after a power cut {:?} would reach only {reached:?}",
+            addresses(disks)
+        )),
+    }
+}
+
 impl Judge<'_> {
     fn shards(self) -> impl Iterator<Item = ShardId> {
         (0..self.shard_count).map(ShardId).chain([CATALOG])

@@ -60,6 +60,10 @@ pub struct Disks {
     durable: Option<CutNumber>,
     /// The disks that have lost synced bytes, with the last cut of which they may have said too much.
     faulty: BTreeMap<SocketAddr, CutNumber>,
+    /// Those that a salvage has gone on without, with its first cut. They lack nothing, but prove nothing either (P14).
+    left_out: BTreeMap<SocketAddr, CutNumber>,
+    /// What the disks owed when a salvage began this history. They still do, until it has a durable cut of its own.
+    inherited: Option<CutNumber>,
     /// The truth has every state of this history after this cut, and of those that recoveries have begun since.
     known_in: History,
     known_after: CutNumber,
@@ -80,6 +84,8 @@ impl Disks {
             last_turns: BTreeMap::new(),
             durable: None,
             faulty: BTreeMap::new(),
+            left_out: BTreeMap::new(),
+            inherited: None,
             known_in: History::FIRST,
             known_after: CutNumber(0),
             comeback_began: None,
@@ -121,7 +127,10 @@ impl World {
         let (Some((_, latest)), Some(map)) = (self.maps.last(), host.node.map()) else { return Ok(()) };
         if std::mem::replace(&mut disks.epoch, latest.epoch) != latest.epoch {
             let origin = Origin { cluster: latest.cluster, history: latest.history };
-            if std::mem::replace(&mut disks.origin, origin) != origin {
+            let former = std::mem::replace(&mut disks.origin, origin);
+            if former != origin {
+                let owed = disks.durable.map(|cut| disks.truth.last_change(cut)).or(disks.inherited);
+                disks.inherited = owed.filter(|_| former.cluster == origin.cluster);
                 (disks.truth, disks.durable, disks.last_turns) = Default::default();
                 (disks.known_in, disks.known_after) = (latest.history, latest.began);
                 // P14: an operator has said that these have ended, so their receipts may be struck from the rolls.
@@ -130,7 +139,7 @@ impl World {
                 };
                 let left_out =
                     disks.drives.keys().filter(is_left_out).filter(|_| latest.history != History::FIRST);
-                disks.faulty.extend(left_out.map(|&address| (address, latest.began)));
+                disks.left_out.extend(left_out.map(|&address| (address, latest.began)));
             }
             // A salvage begins a history only once there has been a receipt.
             if latest.began < disks.truth.highest {

@@ -3,7 +3,7 @@
 //! A disk that has really lost synced bytes is one of the two, until a later change has become durable without them.
 
 use super::Disks;
-use super::judge::{Found, Judge};
+use super::judge::{Found, Judge, require_inheritance};
 use super::script::Fate;
 use crate::Violation;
 use crate::diary::Diary;
@@ -14,9 +14,14 @@ use farline_protocol::model::ids::CutNumber;
 use farline_protocol::model::rescued::Rescued;
 use farline_protocol::redo::Writer;
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 /// In so many ways are disks taken away at each trial.
 const DRAWS: usize = 12;
+
+fn without<'a>(disks: &'a [Found], missing: &BTreeSet<Machine>) -> Vec<&'a Found> {
+    disks.iter().filter(|it| !missing.contains(&machine_of(it.address))).collect()
+}
 
 impl Disks {
     /// Reads what a power cut would leave on each disk, and requires that it has what its writer says.
@@ -45,19 +50,39 @@ impl Disks {
         Ok(disks)
     }
 
+    /// The sets of up to two machines that may be missing. Those with faulty disks are in each.
+    fn pairs(&self, disks: &[Found]) -> Vec<BTreeSet<Machine>> {
+        let faulty = BTreeSet::from_iter(self.faulty.keys().map(|&address| machine_of(address)));
+        let machines = Vec::from_iter(BTreeSet::from_iter(disks.iter().map(|it| machine_of(it.address))));
+        let with_faulty = |more: [Machine; 2]| Some(&faulty | &more.into()).filter(|it| it.len() < COPIES);
+        let pairs = machines
+            .iter()
+            .flat_map(|&one| machines.iter().filter_map(move |&other| with_faulty([one, other])));
+        Vec::from_iter(BTreeSet::from_iter(pairs))
+    }
+
     pub(super) fn try_disks(&mut self, map: &Map, diary: &mut Diary) -> Result<(), Violation> {
         let disks = self.cut_power()?;
-        let Some(durable) = self.durable else { return Ok(()) };
-        let judge =
-            Judge { origin: self.origin, shard_count: map.shards.len() as u16, durable, truth: &self.truth };
+        let (origin, shard_count) = (self.origin, map.shards.len() as u16);
+        let Some(durable) = self.durable else {
+            let Some(owed) = self.inherited else { return Ok(()) };
+            return self.pairs(&disks).iter().try_for_each(|missing| {
+                diary.count("judge: recoveries just after a salvage");
+                require_inheritance(&without(&disks, missing), origin, shard_count, owed)
+            });
+        };
+        let judge = Judge { origin, shard_count, durable, truth: &self.truth };
         // An old receipt misleads for as long as a disk has it, so a later one must have come too.
-        self.faulty.retain(|&address, &mut since| {
+        let may_mislead = |&address: &SocketAddr, &mut since: &mut CutNumber| {
             let label = disks.iter().find(|it| it.address == address).and_then(|it| it.label.as_ref());
             let receipt = label.and_then(|it| it.receipt.as_ref());
             judge.owed() <= since || receipt.is_some_and(|it| it.number.carrier <= since)
-        });
-        let (dice, all) = (&mut self.dice, Vec::from_iter(&disks));
-        let sound = Vec::from_iter(disks.iter().filter(|it| !self.faulty.contains_key(&it.address)));
+        };
+        self.faulty.retain(may_mislead);
+        self.left_out.retain(may_mislead);
+        let (pairs, dice, all) = (self.pairs(&disks), &mut self.dice, Vec::from_iter(&disks));
+        let is_sound = |address| !self.faulty.contains_key(address) && !self.left_out.contains_key(address);
+        let sound = Vec::from_iter(disks.iter().filter(|it| is_sound(&it.address)));
         for _ in 0..DRAWS {
             let some = Vec::from_iter(sound.iter().copied().filter(|_| dice.bool()));
             let is_proof = judge.require_no_false_proof(&some)?;
@@ -67,21 +92,17 @@ impl Disks {
                 "judge: some disks are too few"
             });
         }
-        let faulty = BTreeSet::from_iter(self.faulty.keys().map(|&address| machine_of(address)));
-        if faulty.len() >= COPIES {
+        if pairs.is_empty() {
             diary.count("judge: more than two machines have faulty disks already");
             return Ok(());
         }
-        let machines = Vec::from_iter(BTreeSet::from_iter(disks.iter().map(|it| machine_of(it.address))));
-        let with_faulty = |more: [Machine; 2]| Some(&faulty | &more.into()).filter(|it| it.len() < COPIES);
-        let pairs = machines
-            .iter()
-            .flat_map(|&one| machines.iter().filter_map(move |&other| with_faulty([one, other])));
-        let pairs = Vec::from_iter(BTreeSet::from_iter(pairs));
         for missing in &pairs {
-            let left = Vec::from_iter(disks.iter().filter(|it| !missing.contains(&machine_of(it.address))));
-            judge.require_recovery(&left)?;
+            judge.require_recovery(&without(&disks, missing))?;
         }
+        diary.add(
+            "judge: recoveries beside disks that a salvage has left out",
+            (!self.left_out.is_empty()).into(),
+        );
         diary.add("judge: recoveries without two machines", pairs.len() as u64);
         // The records are compared for one pair, whose disks may also be there and mislead.
         let struck = dice.choice(&pairs).expect("a cluster has three machines");
