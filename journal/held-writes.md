@@ -52,3 +52,10 @@ stop the very node whose relay a worker has borrowed, which would give that figu
 We expected a gain with a starved machine, and were wrong, at least while locks still wait for it. On one machine packets
 are cheap, and the simulator only has a budget of them. The hold stays because the bare messages had it in their runs on
 real machines, though they never showed what it gave alone. Race it there, and delete it if it gains nothing.
+
+## The hold is deleted
+
+It is gone, with about 200 lines. None of the runs above showed a gain, and we have no figures from a race on real machines, so that question was never answered.
+Since then locks, reads and posts have all learnt to go round a slow member, and a hold could keep a request from one that was only briefly late for up to 100 ms.
+
+The hold had also kept a frozen peer's requests out of the relay's round trip. That is now timed by uplinks: it ends when half of those that owe answers have given them all. So a peer counts once, however much has piled up for it.

@@ -30,3 +30,18 @@ for each update. No run with and without was made.
 
 The histograms' last bucket was first given the limit `f64::MAX`, taken for the library's way of saying
 `+Inf`. It is not, and Prometheus's own Python parser refused the whole page. A test now asks for that bucket.
+
+## Lag, lost packets, clients and tables
+
+One machine that lost 1% of its packets doubled the time of `louvain`, while `top` called it healthy.
+
+| Figure | From where | Why not otherwise |
+| --- | --- | --- |
+| A node's lag | The sequencer times each member over each cut. | Probes are too few for a slowest 1%. |
+| Packets sent again | The kernel's socket diagnostics, by peer, once a second on a thread of their own. | The totals in `/proc` blame the senders of a machine that loses what it receives. `TCP_INFO` needs unsafe code, and misses the workers' own links. |
+| A client's rates | The times that writers already report, with a word for their machine. | We first took the ready line's counts, and a test showed that those leave out whatever the combiner decides. |
+| A table's rates | One counter for each region, and the sample that finds the hottest records. | An exact count of changes would cost the applier a step for each. |
+
+With four machines in namespaces, `top` named the one whose incoming packets were dropped after 1.3 s in both runs. It named the next, whose outgoing ones were, after 2.0 and 2.7 s.
+The test first dropped those on the machine itself, and nothing was sent again: TCP hears of such a drop at once, and does not count it.
+The cost of the new counts was not measured. A client that only reads is still not listed.

@@ -1,0 +1,50 @@
+# The bytes of a move, by kind
+
+**The problem.** A move took about 1,000 bytes on 64 machines, and the floor of the design was put at 600. We took the difference for framing.
+
+Every write of a local cluster was copied to a file for 3 s, before and after packing, with TLS on and all processes on four crowded cores. Each column is one run of `moves`.
+The rows under each total count the bytes that are not zero, which is close to what packing leaves.
+
+| Bytes a move | 64 nodes, 8 workers beside one | 64 nodes, 8 workers beside each of 8 | 48 nodes, 8 workers beside each of 3, stewards |
+| --- | --: | --: | --: |
+| Thousand moves a second; share refused | 98; 7% | 41; 11% | 80; 9% |
+| Requests a move | 0.7 | 1.7 | 0.4 |
+| **Packed responses** | **360** | **496** | **408** |
+| Records, on the first trip | 314 | 425 | 360 |
+| Records, on later trips | 19 | 34 | 21 |
+| Lock words and reserved fields | 11 | 22 | 14 |
+| **Packed requests** | **176** | **221** | **202** |
+| Posts | 104 | 163 | 107 |
+| Copies of late posts | 3 | 4 | 24 |
+| Reads | 24 | 39 | 23 |
+| Locks | 23 | 51 | 28 |
+| **Writes under 1 KiB, which TLS leaves unpacked** | **4** | **287** | **29** |
+| Cuts, probes and acknowledgements between nodes | 15 | 50 | 10 |
+| The detector's echoes, which are about 10 MB a second whatever the load | 114 | 400 | 107 |
+
+The rows under a total include the short writes' frames, so in the second column they add up to more than it. TLS adds 22 bytes to a write, which is 2 to 25 a move.
+
+- **With stewards, framing is under a tenth.** A record takes 54 bytes, of which 40 are the benchmark's random checks. No way of writing the same messages can save much more.
+- **Without them, short writes can be the largest waste.** That happens where many machines each have little to send.
+- **The echoes mislead on one machine.** At 4 million moves a second they would be 3 bytes.
+- **TCP's bare acknowledgements are 3% of the uplinks' packets**, and a request's write is answered by one write. We had expected a third of the packets there.
+- In a profile of a node with stewards, the relay's thread had a third of the time, mostly in the kernel, and no function of ours had over 2%.
+
+## What was tried
+
+| Change | Result |
+| --- | --- |
+| **Templates only for records, and for all else only the zero bytes left out** | Chosen. See the next table. |
+| Sweep after two round trips, and not six | Not kept. On 32 nodes of a quiet machine a move went from 635 and 638 bytes to 875 and 867, for no more moves, and 10 to 20% more CPU. Those runs had the change above too. |
+| Pack short writes under TLS | Not built. It would give up the promise that a lone read's length shows no value, for under 20 bytes with stewards. |
+| Remember records at both ends of a link, and send what has changed | Not built. By arithmetic, 64 MB on each machine would save about 17 bytes a move among 2 billion records. |
+
+The last two captures were put through both packers again, and the best of five timings kept.
+
+| Long writes, for each move | Bytes, templates for all | Now | Packing and unpacking, µs | Now |
+| --- | --: | --: | --: | --: |
+| Without stewards | 690 | 717 | 1.50 | 0.52 |
+| With stewards | 595 | 609 | 0.84 | 0.30 |
+
+So it trades 2 to 4% of the bytes for two thirds of packing's CPU. If the tunnel between 64 machines costs 25 ns a byte, that is a small gain there too.
+On five nodes of a quiet machine, a relayed move under TLS took 573, 574 and 585 bytes against 571, 566 and 581, and the CPU could not be told apart.
