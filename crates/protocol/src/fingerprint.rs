@@ -28,7 +28,7 @@ use crate::wire::{checks, forwarding, log};
 use farline_verbs::{Key, Outbox, Peer, Tag};
 use serde::de::DeserializeOwned;
 use serde_reflection::{Tracer, TracerConfig};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use twox_hash::XxHash3_64;
 
 /// The fingerprint of each version, from 1 on. Lines are only ever added.
@@ -174,6 +174,7 @@ fn shapes() -> String {
     trace::<crate::wire::comeback::StepResult>(tracer, "StepResult");
     trace::<crate::wire::comeback::Phase>(tracer, "Phase");
     trace::<SocketAddr>(tracer, "SocketAddr");
+    trace::<IpAddr>(tracer, "IpAddr");
     checks::ARE_SKIPPED.set(false);
     let registry = std::mem::replace(tracer, Tracer::new(TracerConfig::default())).registry();
     let registry = registry.unwrap_or_else(|error| {
