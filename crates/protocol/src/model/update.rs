@@ -16,7 +16,8 @@ pub const STEPS_MAX: usize = 1 << 17;
 /// A batch takes no further update once it has this many steps. In the combiner, that bounds the outcomes
 /// in a cut, and how long the node's thread is away from its applier.
 const BATCH_STEPS: usize = 1 << 15;
-const _: () = assert!(BATCH_STEPS <= STEPS_MAX);
+const _: () =
+    assert!(2 * BATCH_STEPS <= STEPS_MAX && 2 * BATCH_STEPS <= crate::model::bounded::BOUNDED_STEPS_MAX);
 
 /// How far [`is_a_race`] looks for conditions, so that it takes linear time.
 const RACE_STEPS_MAX: usize = 8;
@@ -29,13 +30,19 @@ pub type Steps = SmallVec<[Step; 10]>;
 pub(crate) struct BatchRoom {
     /// An update counts for one more than its steps, so that empty ones fill a batch too.
     steps_taken: usize,
+    further_steps: usize,
 }
 
 impl BatchRoom {
+    /// For a steward, which has no more batches in flight than one of its workers would.
+    pub fn double() -> BatchRoom {
+        BatchRoom { steps_taken: 0, further_steps: BATCH_STEPS }
+    }
+
     /// Takes room for an update of `steps` steps, if there is any. An update of any size fits in an empty batch.
     #[inline]
     pub fn take(&mut self, steps: usize) -> bool {
-        let fits = self.steps_taken == 0 || self.steps_taken + steps < BATCH_STEPS;
+        let fits = self.steps_taken == 0 || self.steps_taken + steps < BATCH_STEPS + self.further_steps;
         self.steps_taken += if fits { 1 + steps } else { 0 };
         fits
     }

@@ -12,6 +12,10 @@ impl Writer {
         self.session.map(|session| session.incarnation)
     }
 
+    pub fn stand_for(&mut self, workers: usize) {
+        self.window.stand_for(workers);
+    }
+
     /// Has the cluster keep the outcome of the session before the last, though this writer has learnt it.
     pub fn leave_outcome(&mut self) {
         self.incarnations[1] = None;

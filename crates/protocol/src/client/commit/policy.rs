@@ -39,6 +39,8 @@ pub const CREDIT_MEMORY: isize = 32;
 /// The load that a writer may have under way at first, and at most.
 pub const FIRST_WINDOW_BYTES: usize = 4 << 20;
 pub const WINDOW_BYTES_MAX: usize = 64 << 20;
+/// A steward has the windows of at most so many workers.
+pub const WINDOWS_POOLED_MAX: usize = 8;
 /// A queue on the way is long if a heartbeat that is sent this much later gets round it first.
 pub const LONG_QUEUE: Duration = Duration::from_millis(400);
 /// A long queue shrinks a window no further than this, since others may be filling it.

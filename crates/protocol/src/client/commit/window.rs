@@ -8,6 +8,7 @@
 
 use super::policy::{
     BATCHES_PER_WINDOW, FIRST_WINDOW_BYTES, LEAST_WINDOW_BYTES, MODEST_WINDOW_BYTES, WINDOW_BYTES_MAX,
+    WINDOWS_POOLED_MAX,
 };
 use crate::Time;
 use crate::model::form::Form;
@@ -19,18 +20,26 @@ pub struct Window {
     pub share_bytes: usize,
     /// What was sent before this moment says nothing of the present size.
     shrunk: Time,
+    /// The most workers that it has stood for. That is one, unless it is a steward's.
+    workers: usize,
 }
 
 impl Default for Window {
     fn default() -> Window {
-        Window { bytes: FIRST_WINDOW_BYTES, share_bytes: WINDOW_BYTES_MAX, shrunk: Time::ZERO }
+        Window { bytes: FIRST_WINDOW_BYTES, share_bytes: WINDOW_BYTES_MAX, shrunk: Time::ZERO, workers: 1 }
     }
 }
 
 impl Window {
     /// No batch starts while this much is under way.
     pub fn bytes(&self) -> usize {
-        self.bytes.min(self.share_bytes).min(WINDOW_BYTES_MAX)
+        self.bytes.min(self.share_bytes).min(self.workers * WINDOW_BYTES_MAX)
+    }
+
+    /// A steward may have as much under way as its workers would have had together.
+    pub fn stand_for(&mut self, workers: usize) {
+        let more = workers.min(WINDOWS_POOLED_MAX).saturating_sub(self.workers);
+        (self.bytes, self.workers) = (self.bytes + more * FIRST_WINDOW_BYTES, self.workers + more);
     }
 
     /// A batch takes no more than this, unless it has a single update.
@@ -42,7 +51,7 @@ impl Window {
     /// of batches, and one that has shrunk comes back faster.
     pub fn note_commit(&mut self, started: Time, batch_bytes: usize, under_way_bytes: usize) {
         if started >= self.shrunk && 2 * BATCHES_PER_WINDOW * under_way_bytes >= self.bytes() {
-            let pace = if self.bytes < FIRST_WINDOW_BYTES { 2 } else { 1 };
+            let pace = if self.bytes < self.workers * FIRST_WINDOW_BYTES { 2 } else { 1 };
             self.bytes = self.bytes() + pace * batch_bytes.min(self.bytes());
         }
     }
@@ -81,7 +90,8 @@ pub struct Portion {
 
 impl Portion {
     pub fn of(window: &Window) -> Portion {
-        Portion { room: BatchRoom::default(), bytes: 0, bytes_max: window.batch_bytes() }
+        let room = if window.workers > 1 { BatchRoom::double() } else { BatchRoom::default() };
+        Portion { room, bytes: 0, bytes_max: window.batch_bytes() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -101,6 +111,15 @@ impl Portion {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_steward_begins_with_the_windows_of_its_workers_but_keeps_to_its_share() {
+        let mut window = Window::default();
+        [3, 8, 2, 8].into_iter().for_each(|workers| window.stand_for(workers));
+        assert_eq!(window.bytes(), 8 * FIRST_WINDOW_BYTES);
+        window.share_bytes = MODEST_WINDOW_BYTES;
+        assert_eq!(window.bytes(), MODEST_WINDOW_BYTES);
+    }
 
     #[test]
     fn changes_of_map_shrink_a_window_less_far_than_evictions_do() {

@@ -137,6 +137,7 @@ impl Updates {
             self.wanted_until = if is_idle { Time::ZERO } else { self.wanted_until };
             self.withdraw_offer(engine);
         }
+        engine.writer.stand_for(workers.len());
         engine.offers_session = now < self.wanted_until;
         if self.offer.is_some() {
             self.noticed = engine.writer.notices(self.noticed, |token, way| notice(workers, token, way));
