@@ -201,7 +201,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Chaos(arguments) => chaos::run(arguments),
         Command::ChaosWorker => farline_chaos::run_worker(),
         Command::Reaper(arguments) => reaper::run(arguments),
-        Command::LouvainWorker => farline_graph::run_worker(),
+        Command::LouvainWorker => louvain::run_worker(),
     };
     result.map(|()| ExitCode::SUCCESS)
 }

@@ -1,5 +1,6 @@
 //! The workers of a run as one generation of their group sees them, with calls that address them by rank.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -51,6 +52,10 @@ pub struct Crew<'a> {
     pub reads: u64,
     /// Whether it reads one block at a time. Several end in any order, which decides that of a contracted vertex's links, and so its ties.
     pub is_in_order: bool,
+    /// The run's tables that it has opened. To find one takes a trip to the sequencer.
+    tables: HashMap<String, Table>,
+    /// When the last step ended, what the stopwatch had been put forward by since, and in how many calls.
+    lap: (Instant, Duration, u32),
 }
 
 impl<'a> Crew<'a> {
@@ -74,6 +79,8 @@ impl<'a> Crew<'a> {
             addresses,
             reads: 0,
             is_in_order: false,
+            tables: HashMap::new(),
+            lap: (Instant::now(), Duration::ZERO, 0),
         }
     }
 
@@ -92,9 +99,21 @@ impl<'a> Crew<'a> {
         self.busy_since = Instant::now();
     }
 
+    /// Logs the step that has just ended, in the first worker of each part.
+    pub fn lap(&mut self, step: impl fmt::Display) {
+        let (began, together, calls) = std::mem::replace(&mut self.lap, (Instant::now(), Duration::ZERO, 0));
+        if self.teams.iter().any(|team| team.start == self.rank) {
+            let [all_s, together_s] = [began.elapsed(), together].map(|it| it.as_secs_f64());
+            tracing::debug!(
+                "{step}: {all_s:.3} s, of which {together_s:.3} s in {calls} calls with the others"
+            );
+        }
+    }
+
     fn together<'b, T>(&'b mut self, call: impl FnOnce(&'b mut Group, &mut Client) -> T) -> T {
         let (began, result) = (Instant::now(), call(self.group, self.client));
         self.busy_since += began.elapsed();
+        (self.lap.1, self.lap.2) = (self.lap.1 + began.elapsed(), self.lap.2 + 1);
         result
     }
 
@@ -132,6 +151,14 @@ impl<'a> Crew<'a> {
         self.reduce(own, Option::or)?.map_or(result, |reason| Err(Refusal(reason).into()))
     }
 
+    /// Opens a table that lasts as long as the run.
+    pub fn table(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
+        if !self.tables.contains_key(name) {
+            self.tables.insert(name.into(), self.group.table(self.client, name, schema, record_count)?);
+        }
+        Ok(self.tables[name].clone())
+    }
+
     /// Opens a table of the run, which the first worker creates if it is not there.
     pub fn create_table(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
         let fits = match (self.rank == 0).then(|| self.group.table(self.client, name, schema, record_count)) {
@@ -140,7 +167,7 @@ impl<'a> Crew<'a> {
         };
         match self.agree(fits)? {
             Some(table) => Ok(table),
-            None => Ok(self.group.table(self.client, name, schema, record_count)?),
+            None => self.table(name, schema, record_count),
         }
     }
 

@@ -15,7 +15,7 @@ use crate::tables::Tables;
 const PREFIX: &str = "depot/";
 const OFFSET_BYTES: usize = size_of::<u64>();
 /// About so much is written or read at a time.
-const STEP_BYTES: usize = 8 << 20;
+const STEP_BYTES: usize = 16 << 20;
 
 /// Names what one [`deposit`](Group::deposit) has left. Put it in the state that is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +50,17 @@ impl Group {
 
     /// The pieces that all members have left for a partition, joined in the order of their ranks.
     pub fn withdraw(&mut self, client: &mut Client, depot: Depot, partition: usize) -> Result<Vec<u8>> {
-        if partition >= depot.partitions {
+        self.withdraw_each(client, depot, &[partition]).map(|mut all| all.swap_remove(0))
+    }
+
+    /// As [`withdraw`](Self::withdraw), for several partitions, which share their trips.
+    pub fn withdraw_each(
+        &mut self,
+        client: &mut Client,
+        depot: Depot,
+        partitions: &[usize],
+    ) -> Result<Vec<Vec<u8>>> {
+        if let Some(partition) = partitions.iter().find(|&&it| it >= depot.partitions) {
             return Err(Error::Invalid(format!(
                 "the depot has no partition {partition} among {}",
                 depot.partitions
@@ -59,25 +69,35 @@ impl Group {
         let (tables, session) = (self.tables.clone(), self.session(client)?);
         let (table, guard) =
             (&session.find(client, &tables, depot)?, session.generation.record_of(session.rank));
-        let starts = (0..depot.senders).map(|sender| depot.index(sender) + OFFSET_BYTES * partition);
+        let starts = partitions
+            .iter()
+            .flat_map(|it| (0..depot.senders).map(move |sender| depot.index(sender) + OFFSET_BYTES * it));
         let ranges = Vec::from_iter(starts.map(|start| (table, start..start + 2 * OFFSET_BYTES)));
-        let mut bounds = vec![Vec::new(); depot.senders];
-        pages::fetch(client, guard, &ranges, &mut bounds)?;
+        let (mut bounds, most) = (vec![Vec::new(); ranges.len()], STEP_BYTES / PAGE_BYTES);
+        for (ranges, bounds) in ranges.chunks(most).zip(bounds.chunks_mut(most)) {
+            pages::fetch(client, guard, ranges, bounds)?;
+        }
 
-        let pieces = bounds.iter().map(|it| pages::word(it)..pages::word(&it[OFFSET_BYTES..]));
-        let mut joined = Vec::with_capacity(pieces.clone().map(|piece| piece.len()).sum());
-        let parts = pieces
-            .flat_map(|it| it.clone().step_by(STEP_BYTES).map(move |at| at..it.end.min(at + STEP_BYTES)));
+        let pieces =
+            Vec::from_iter(bounds.iter().map(|it| pages::word(it)..pages::word(&it[OFFSET_BYTES..])));
+        let lengths = pieces.chunks(depot.senders).map(|all| all.iter().map(|piece| piece.len()).sum());
+        let mut joined = Vec::from_iter(lengths.map(Vec::with_capacity));
+        let parts = pieces.iter().enumerate().flat_map(|(index, it)| {
+            it.clone()
+                .step_by(STEP_BYTES)
+                .map(move |at| (index / depot.senders, at..it.end.min(at + STEP_BYTES)))
+        });
         let mut parts = parts.peekable();
         while parts.peek().is_some() {
-            let (mut step, mut bytes) = (Vec::new(), 0);
-            while let Some(part) = parts.next_if(|part| bytes + part.len() <= STEP_BYTES) {
+            let (mut step, mut places, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while let Some((place, part)) = parts.next_if(|(_, part)| bytes + part.len() <= STEP_BYTES) {
                 bytes += part.len();
                 step.push((table, part));
+                places.push(place);
             }
-            let mut buffers = vec![Vec::new(); step.len()];
-            pages::fetch(client, guard, &step, &mut buffers)?;
-            buffers.iter().for_each(|buffer| joined.extend_from_slice(buffer));
+            pages::fetch_with(client, guard, &step, |part, bytes| {
+                joined[places[part]].extend_from_slice(bytes)
+            })?;
         }
         Ok(joined)
     }
@@ -112,11 +132,13 @@ impl Session {
             bytes.extend(piece);
             index.extend(((start + bytes.len()) as u64).to_le_bytes());
         }
-        for (start, mut bytes) in [(depot.index(self.rank), index), (start, bytes)] {
+        let mut all = Vec::new();
+        for (start, bytes) in [(depot.index(self.rank), &mut index), (start, &mut bytes)] {
             bytes.resize(bytes.len().next_multiple_of(PAGE_BYTES), 0);
-            for (step, start) in bytes.chunks(STEP_BYTES).zip((start..).step_by(STEP_BYTES)) {
-                pages::load(client, &table, (start / PAGE_BYTES) as u64, step)?;
-            }
+            all.extend(((start / PAGE_BYTES) as u64..).zip(bytes.chunks(PAGE_BYTES)));
+        }
+        for step in all.chunks(STEP_BYTES / PAGE_BYTES) {
+            pages::load_scattered(client, &table, step)?;
         }
         self.barrier(client, call("deposited", ())).map(|()| Ok(depot))
     }

@@ -194,7 +194,7 @@ impl Session {
                 call,
                 has_more,
                 &outgoing[1..],
-                &Vec::from_iter(senders),
+                |_| senders.clone().collect(),
                 &mut incoming[1..],
             )?;
         }

@@ -45,13 +45,22 @@ pub fn set(update: &mut Update, table: &Table, first: u64, bytes: &[u8]) {
 
 /// As [`set`], for many whole records.
 pub fn load(client: &mut Client, table: &Table, first: u64, bytes: &[u8]) -> Result<()> {
+    through_pauses(client, |client| client.load(table, first, bytes))
+}
+
+/// As [`load`], for pages with any ids.
+pub fn load_scattered(client: &mut Client, table: &Table, pages: &[(u64, &[u8])]) -> Result<()> {
+    through_pauses(client, |client| client.load_scattered(table, pages.iter().copied()))
+}
+
+fn through_pauses(client: &mut Client, load: impl Fn(&mut Client) -> Result<()>) -> Result<()> {
     for _ in 1..LOAD_TRIES {
-        match client.load(table, first, bytes) {
+        match load(client) {
             Err(Error::Paused | Error::Partial(_)) => client.count_calls_from(None),
             other => return other,
         }
     }
-    client.load(table, first, bytes)
+    load(client)
 }
 
 pub fn set_value(update: &mut Update, table: &Table, first: u64, value: &impl Serialize) -> Result<()> {
@@ -87,6 +96,16 @@ pub fn fetch(
     ranges: &[(&Table, Range<usize>)],
     buffers: &mut [Vec<u8>],
 ) -> Result<()> {
+    fetch_with(client, guard, ranges, |range, bytes| buffers[range].extend_from_slice(bytes))
+}
+
+/// As [`fetch`], but `take` is given the bytes in order, each time with the number of their range.
+pub fn fetch_with(
+    client: &mut Client,
+    guard: RecordId,
+    ranges: &[(&Table, Range<usize>)],
+    mut take: impl FnMut(usize, &[u8]),
+) -> Result<()> {
     let wanted = ranges.iter().enumerate().filter(|(_, (_, range))| !range.is_empty());
     let pages = Vec::from_iter(wanted.flat_map(|(buffer, (_, range))| {
         (range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES)).map(move |page| (buffer, page))
@@ -99,7 +118,7 @@ pub fn fetch(
     for (index, &(buffer, page)) in pages.iter().enumerate() {
         let within = |offset: usize| offset.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES);
         let range = &ranges[buffer].1;
-        buffers[buffer].extend_from_slice(&records.bytes(1 + index)[within(range.start)..within(range.end)]);
+        take(buffer, &records.bytes(1 + index)[within(range.start)..within(range.end)]);
     }
     Ok(())
 }

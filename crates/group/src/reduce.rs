@@ -1,4 +1,4 @@
-//! Combining a value of each member into one that all get. Large groups do it in a tree, so that nobody reads everybody's.
+//! Combining a value of each member into one that all get. Large groups combine large values in a tree, so that nobody reads everybody's.
 
 use farline::{Client, Error, Result};
 use serde::Serialize;
@@ -6,11 +6,15 @@ use serde::de::DeserializeOwned;
 
 use crate::Group;
 use crate::meeting::{DIFFERENT_CALLS, Session, call};
-use crate::pages::{decode, encode};
+use crate::pages::{PAGE_BYTES, decode, encode};
 
 /// Every member combines the last few values by itself, which saves a meeting.
 const TOP_MAX: usize = 16;
 const FAN_IN: usize = 64;
+/// So many pages take less time to read than a meeting does.
+const DIRECT_MAX: usize = 1024;
+/// A value of this length lies in one page with its index.
+const SHORT_BYTES: usize = PAGE_BYTES - 16;
 
 /// How [`Group::all_reduce`] combines two numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -152,7 +156,8 @@ impl Session {
         call: u64,
         value: T,
     ) -> Result<Vec<T>> {
-        self.reduce(client, call, vec![value], |mut lower, higher| {
+        // Each member gets all the bytes anyway, and a tree would write them twice.
+        self.combine(client, call, vec![value], usize::MAX, |mut lower, higher| {
             lower.extend(higher);
             lower
         })
@@ -162,7 +167,19 @@ impl Session {
         &mut self,
         client: &mut Client,
         call: u64,
+        value: T,
+        combine: impl FnMut(T, T) -> T,
+    ) -> Result<T> {
+        self.combine(client, call, value, SHORT_BYTES, combine)
+    }
+
+    /// Unless the group is huge, one meeting is enough if no value is longer than `short_bytes`.
+    fn combine<T: Serialize + DeserializeOwned>(
+        &mut self,
+        client: &mut Client,
+        call: u64,
         mut value: T,
+        short_bytes: usize,
         mut combine: impl FnMut(T, T) -> T,
     ) -> Result<T> {
         let (size, rank) = (self.generation.size(), self.rank);
@@ -172,19 +189,24 @@ impl Session {
             return self.flush(client).map(|()| value);
         }
         loop {
-            let (is_top, span) = (size.div_ceil(stride) <= TOP_MAX, stride * FAN_IN);
-            let senders = match is_top {
-                true => 0..size,
-                false if rank.is_multiple_of(span) => rank..size.min(rank + span),
-                false => 0..0,
+            let (holders, span) = (size.div_ceil(stride), stride * FAN_IN);
+            let is_top = |any_is_long: bool| holders <= if any_is_long { TOP_MAX } else { DIRECT_MAX };
+            let wanted = |any_is_long| {
+                let senders = match is_top(any_is_long) {
+                    true => 0..size,
+                    false if rank.is_multiple_of(span) => rank..size.min(rank + span),
+                    false => 0..0,
+                };
+                Vec::from_iter(senders.step_by(stride).map(|sender| (sender, 0)))
             };
-            let wanted = Vec::from_iter(senders.step_by(stride).map(|sender| (sender, 0)));
             let pieces = Vec::from_iter(rank.is_multiple_of(stride).then(|| encode(&value)).transpose()?);
-            let mut received = vec![Vec::new(); wanted.len()];
-            self.swap(client, call, false, &pieces, &wanted, &mut received)?;
-            let values = received.iter().map(|bytes| decode(bytes)).collect::<Result<Vec<T>>>()?;
+            let is_long = pieces.iter().any(|piece| piece.len() > short_bytes);
+            let mut received = vec![Vec::new(); holders.min(DIRECT_MAX)];
+            let any_is_long = self.swap(client, call, is_long, &pieces, wanted, &mut received)?;
+            received.truncate(wanted(any_is_long).len());
+            let values = received.into_iter().map(|bytes| decode(&bytes)).collect::<Result<Vec<T>>>()?;
             value = values.into_iter().reduce(&mut combine).unwrap_or(value);
-            if is_top {
+            if is_top(any_is_long) {
                 return Ok(value);
             }
             stride = span;

@@ -8,8 +8,10 @@ use std::time::Duration;
 use anyhow::Result;
 use farline::{Client, Completion, Error, Records, Snapshot};
 
-use super::level::{Fetch, Level, Moves};
-use super::numbering::{Numbering, Tally};
+use super::atlas::Atlas;
+use super::choosing::{self, Choice};
+use super::level::{BLANK, Fetch, Level, Moves};
+use super::numbering::Numbering;
 use super::share::Share;
 use crate::crew::Crew;
 
@@ -25,6 +27,10 @@ const LANE_VISITS_MIN: usize = 1024;
 /// With no more vertices in flight than this, each visit sees all the moves that its worker has made.
 pub const IN_TURN_MAX: usize = 2 * LANE_VISITS_MIN - 1;
 const VERTICES_IN_FLIGHT: RangeInclusive<usize> = 16_384..=49_152;
+
+/// In the place of a total that has not come. No true one is negative.
+const UNASKED: i64 = i64::MIN;
+const ASKED: i64 = i64::MIN + 1;
 
 /// What a record says of its vertex.
 #[derive(Clone, Copy)]
@@ -47,12 +53,38 @@ pub struct Block {
     marks: Vec<Marks>,
     /// Whether those of all the places have come.
     has_marks: bool,
-    /// Those whose totals have been asked for, and the totals as far as they have come.
+    /// Those of the labels, and by place the number of its label among them. Only a block that needs totals has them.
     communities: Numbering,
-    totals: Vec<i64>,
+    memberships: Vec<u32>,
+    totals: Totals,
+    /// By community, the weight of one visit's links. They are zero between visits.
+    sums: Vec<u64>,
+    tally: Vec<(u32, u64)>,
     /// That of the marks, unless totals are read from the latest state.
     state: Option<Snapshot>,
     moves: Moves,
+}
+
+/// Those of a block's communities, by their numbers there.
+#[derive(Default)]
+struct Totals {
+    values: Vec<i64>,
+    /// Those that have been asked for, and how many of them have come.
+    asked: Vec<u32>,
+    answered: usize,
+}
+
+impl Totals {
+    /// If it has not been read, the next read will fetch it.
+    #[inline]
+    fn get(&mut self, community: u32) -> Option<i64> {
+        let value = &mut self.values[community as usize];
+        if *value == UNASKED {
+            *value = ASKED;
+            self.asked.push(community);
+        }
+        (*value != ASKED).then_some(*value)
+    }
 }
 
 /// One vertex of a block.
@@ -67,7 +99,7 @@ pub struct Visit {
 #[derive(PartialEq)]
 pub enum VisitState {
     Over,
-    /// It is to be called again, when the totals that it [asked for](Block::total) have come.
+    /// It is to be called again, when the totals that it asked for have come.
     Waiting,
 }
 
@@ -105,28 +137,92 @@ impl Block {
         links.filter(move |&(label, (link, _))| label == own && share.weight(link) > 0).map(|(_, link)| link)
     }
 
-    /// Sums the visit's links by community. The vertex's own comes first.
-    pub fn count(&self, visit: &Visit, share: &Share, tally: &mut Tally) {
-        tally.reset(1 + visit.links.len());
-        tally.add(self.label(visit), 0);
-        for (label, link) in self.labels_around(visit).zip(visit.links.clone()) {
-            tally.add(label, share.weight(link));
-        }
+    /// The total of the visit's community. If it has not been read, the next read will fetch it.
+    #[inline]
+    pub fn own_total(&mut self, visit: &Visit) -> Option<i64> {
+        self.number_communities();
+        self.totals.get(self.memberships[self.rows[visit.row_start] as usize])
     }
 
-    /// The total of a community that is some vertex's label here. If it has not been read, the next
-    /// read will fetch it.
-    #[inline]
-    pub fn total(&mut self, community: u32) -> Option<i64> {
-        self.totals.get(self.communities.number(community)).copied()
+    /// That of a community which a choice has named.
+    pub fn total(&mut self, community: u32) -> i64 {
+        self.totals.values[self.communities.number(community)]
+    }
+
+    /// The community that suits the vertex best, by the links whose far ends `counts` admits. If that turns on totals that
+    /// have not been read, the next read will fetch them. `unentered` is what its own total lacks of its degree.
+    pub fn choose(
+        &mut self,
+        visit: &Visit,
+        share: &Share,
+        (near_tie, unentered): (f64, u64),
+        counts: impl Fn(u32, Marks) -> bool,
+    ) -> Option<Choice> {
+        self.number_communities();
+        let Self { rows, marks, memberships, totals, sums, tally, .. } = self;
+        let own = memberships[rows[visit.row_start] as usize];
+        tally.resize(tally.len().max(2 + visit.links.len()), (0, 0));
+        // Each sum starts from one, since a link may weigh nothing.
+        (tally[0].0, sums[own as usize]) = (own, 1);
+        let (mut count, links) = (1, visit.links.clone().zip(share.neighbours(visit.links.clone())));
+        for (&place, (link, &end)) in rows[visit.row_start + 1..].iter().zip(links) {
+            if counts(end, marks[place as usize]) {
+                // Whether a community is new cannot be predicted, so nothing here branches on it.
+                let community = memberships[place as usize];
+                let sum = &mut sums[community as usize];
+                tally[count].0 = community;
+                count += usize::from(*sum == 0);
+                *sum = (*sum).max(1) + share.weight(link);
+            }
+        }
+        tally[..count].iter_mut().for_each(|it| it.1 = std::mem::take(&mut sums[it.0 as usize]) - 1);
+        let total_of = |it| Some(totals.get(it)? + if it == own { unentered as i64 } else { 0 });
+        let choice =
+            choosing::choose(share.scale, share.degree(visit.vertex), &tally[..count], near_tie, total_of)?;
+        Some(Choice { community: self.communities.keys()[choice.community as usize], ..choice })
     }
 
     /// Moves a vertex between communities whose totals have been read. Later visits see it.
     pub fn commit_move(&mut self, visit: &Visit, degree: u64, to: u32) {
-        let from = std::mem::replace(&mut self.marks[self.rows[visit.row_start] as usize].label, to);
-        self.totals[self.communities.number(from)] -= degree as i64;
-        self.totals[self.communities.number(to)] += degree as i64;
-        self.moves.push(visit.vertex, degree, from, to);
+        self.totals.values[self.memberships[self.rows[visit.row_start] as usize] as usize] -= degree as i64;
+        self.moves.push(visit.vertex, degree, self.label(visit), to);
+        self.join(visit, degree, to);
+    }
+
+    /// The same for a vertex that has no label yet.
+    pub fn commit_entry(&mut self, visit: &Visit, degree: u64, to: u32) {
+        self.moves.push_entry(visit.vertex, degree, to);
+        self.join(visit, degree, to);
+    }
+
+    fn join(&mut self, visit: &Visit, degree: u64, to: u32) {
+        let (place, community) = (self.rows[visit.row_start] as usize, self.communities.number(to));
+        (self.marks[place].label, self.memberships[place]) = (to, community as u32);
+        self.totals.values[community] += degree as i64;
+    }
+
+    #[inline]
+    fn number_communities(&mut self) {
+        if self.memberships.is_empty() {
+            self.number_all_communities();
+        }
+    }
+
+    fn number_all_communities(&mut self) {
+        let Self { places, communities, marks, memberships, .. } = self;
+        if self.fetch.total {
+            // The totals so far are those of the places, and a vertex that is alone has its own as its label.
+            std::mem::swap(places, communities);
+            memberships.extend(marks.iter().enumerate().map(|(place, marks)| {
+                let is_own = communities.keys()[place] == marks.label;
+                (if is_own { place } else { communities.number(marks.label) }) as u32
+            }));
+        } else {
+            communities.reset(marks.len());
+            memberships.extend(marks.iter().map(|marks| communities.number(marks.label) as u32));
+        }
+        self.totals.values.resize(communities.keys().len(), UNASKED);
+        self.sums.resize(self.sums.len().max(communities.keys().len()), 0);
     }
 
     /// Takes vertices until it has `most_visits`, or the next would take it to `most_links`.
@@ -146,18 +242,24 @@ impl Block {
         }
     }
 
-    /// Forgets all that was read, and lists the records around the visits that are not over.
-    fn begin(&mut self, share: &Share) {
+    /// Forgets all that was read, and lists the vertices around the visits.
+    fn list_rows(&mut self, share: &Share) {
         self.rows.clear();
         self.marks.clear();
-        self.totals.clear();
-        (self.has_marks, self.state) = (false, None);
+        self.memberships.clear();
+        self.totals.values.clear();
+        self.totals.asked.clear();
+        (self.has_marks, self.totals.answered, self.state) = (false, 0, None);
         // Nearly every row misses the cache. In a loop that does little else, many miss at once.
         for visit in &mut self.visits {
             visit.row_start = self.rows.len();
             self.rows.push(visit.vertex);
             self.rows.extend_from_slice(share.neighbours(visit.links.clone()));
         }
+    }
+
+    fn begin(&mut self, share: &Share) {
+        self.list_rows(share);
         // If the places become the communities, each may name one more, as its label.
         self.places.reset(self.rows.len() * if self.fetch.total { 2 } else { 1 });
         self.rows.iter_mut().for_each(|id| *id = self.places.number(*id) as u32);
@@ -165,31 +267,33 @@ impl Block {
 
     fn absorb(&mut self, level: &Level, records: &Records) {
         if self.has_marks {
-            return self.totals.extend(level.totals_in(records));
+            let Totals { values, asked, answered } = &mut self.totals;
+            for (&community, total) in asked[*answered..].iter().zip(level.totals_in(records)) {
+                values[community as usize] = total;
+            }
+            *answered += records.len();
+            return;
         }
         let labels = level.labels_in(records);
         match level.shifts_in(records, self.fetch) {
+            None if level.has_blanks => {
+                let ids = &self.places.keys()[self.marks.len()..];
+                let labels = labels.zip(ids).map(|(label, &id)| if label == BLANK { id } else { label });
+                self.marks.extend(labels.map(|label| Marks { label, group: label }));
+            }
             None => self.marks.extend(labels.map(|label| Marks { label, group: label })),
             Some(shifts) => self.marks.extend(
                 labels.zip(shifts).map(|(label, shift)| Marks { label, group: label.wrapping_add(shift) }),
             ),
         }
         if self.fetch.total {
-            self.totals.extend(level.totals_in(records));
+            self.totals.values.extend(level.totals_in(records));
         }
         self.has_marks = self.marks.len() == self.places.keys().len();
-        match self.fetch.total {
-            _ if !self.has_marks => {}
-            true => std::mem::swap(&mut self.places, &mut self.communities),
-            false => self.communities.reset(self.marks.len()),
-        }
     }
 
-    fn lacking(&self) -> (Fetch, &[u32]) {
-        match self.has_marks {
-            false => (self.fetch, &self.places.keys()[self.marks.len()..]),
-            true => (Fetch::TOTALS, &self.communities.keys()[self.totals.len()..]),
-        }
+    fn is_whole(&self) -> bool {
+        self.has_marks && self.totals.answered == self.totals.asked.len()
     }
 
     /// Asks for the records that the block still lacks, unless all its visits are over.
@@ -197,9 +301,13 @@ impl Block {
         if self.visits.is_empty() {
             return Ok(());
         }
-        let (fetch, ids) = self.lacking();
-        let ids = ids.iter().take(READ_RECORDS_MAX).map(|&id| id.into());
-        Ok(client.submit_read_fields(tag, &level.fields(fetch)?, self.state, ids)?)
+        if self.has_marks {
+            let asked = self.totals.asked[self.totals.answered..].iter().take(READ_RECORDS_MAX);
+            let ids = asked.map(|&community| self.communities.keys()[community as usize].into());
+            return Ok(client.submit_read_fields(tag, &level.fields(Fetch::TOTALS)?, self.state, ids)?);
+        }
+        let ids = self.places.keys()[self.marks.len()..].iter().take(READ_RECORDS_MAX).map(|&id| id.into());
+        Ok(client.submit_read_fields(tag, &level.fields(self.fetch)?, self.state, ids)?)
     }
 
     fn visit_all(&mut self, mut visitor: impl FnMut(&mut Block, &Visit) -> VisitState) {
@@ -209,10 +317,11 @@ impl Block {
     }
 }
 
-/// Follows some links of each vertex while nothing moves. A hub's take several visits.
+/// Follows some links of each vertex while nothing moves. A hub's take several visits. The marks are from the `atlas`, if there is one.
 pub fn survey(
     crew: &mut Crew,
     level: &Level,
+    atlas: Option<&Atlas>,
     share: &Share,
     vertices: impl Iterator<Item = (u32, Range<usize>)>,
     fetch: Fetch,
@@ -222,6 +331,19 @@ pub fn survey(
     let pieces = vertices.flat_map(|(vertex, Range { start, end })| {
         (start..end.max(start + 1)).step_by(most).map(move |start| (vertex, start..end.min(start + most)))
     });
+    if let Some(atlas) = atlas {
+        let (mut block, mut waiting) = (Block::default(), pieces.peekable());
+        while waiting.peek().is_some() {
+            crew.group.check()?;
+            block.fill(&mut waiting, VISITS_MAX, most);
+            block.list_rows(share);
+            atlas.look_up(&block.rows, &mut block.marks);
+            block.rows.iter_mut().zip(0..).for_each(|(id, place)| *id = place);
+            block.visits.iter().for_each(|visit| visitor(&block, visit));
+            block.visits.clear();
+        }
+        return Ok(());
+    }
     visit(crew, level, share, pieces, usize::MAX, fetch, |block, visit| {
         visitor(block, visit);
         VisitState::Over
@@ -284,7 +406,7 @@ pub fn visit(
                     crew.reads += records.len() as u64;
                     block.absorb(level, &records);
                     block.state = (block.has_marks && level.has_heavy_vertices).then(|| records.snapshot());
-                    if block.lacking().1.is_empty() {
+                    if block.is_whole() {
                         block.visit_all(&mut visitor);
                     }
                     block.request(client, level, tag)?;

@@ -1,141 +1,122 @@
-//! The calls with which a vertex that moves wakes its neighbours for the next sweep. A worker holds and sends only those
-//! that it has made, so they take room by its own links, and not by the size of the level.
+//! The calls with which a vertex that moves tells its neighbours by how much their choices may have changed. A worker holds
+//! and sends only those that it has made, so they take room by its own links, and not by the size of the level.
 
 use serde::{Deserialize, Serialize};
 
+use super::bits::{self, PADDING_BYTES, Reader, Writer};
 use super::owners::Shape;
 
-/// The two ways in which a vertex is called.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Urgency {
-    UnlessFirm,
-    Always,
-}
+/// A partition's calls are summed by place once they are so many for each.
+const CALLS_PER_PLACE_MAX: usize = 2;
+/// With fewer than one call for so many places, to sort them is quicker than to look at every place.
+const SPARSE_ONE_IN: usize = 8;
 
-/// Some places in a partition, in whichever form is shorter.
-#[derive(Clone, Serialize, Deserialize)]
-enum Places {
-    /// How far each is beyond the one before.
-    Steps(Vec<u32>),
-    Bits(Vec<u64>),
-}
-
-/// One worker's calls of one urgency to one partition.
+/// One worker's calls to one partition: for each place that has any, its distance from the last, and their sum.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Summons {
     pub partition: usize,
-    pub urgency: Urgency,
-    places: Places,
+    count: usize,
+    step_bits: u32,
+    packed: Vec<u8>,
 }
 
 impl Summons {
-    pub fn for_each_place(&self, mut call: impl FnMut(usize)) {
-        match &self.places {
-            Places::Bits(words) => ones(words).for_each(|place| call(place as usize)),
-            Places::Steps(steps) => {
-                let mut place = 0;
-                for &step in steps {
-                    place += step as usize;
-                    call(place);
-                }
-            }
+    /// Gives `hear` each place with its amount.
+    pub fn for_each(mut self, mut hear: impl FnMut(usize, u32)) {
+        self.packed.extend([0; PADDING_BYTES]);
+        let (mut reader, mut place) = (Reader::new(&self.packed), 0);
+        for _ in 0..self.count {
+            place += reader.number(self.step_bits) as usize;
+            hear(place, reader.number(0) as u32 + 1);
         }
     }
-}
-
-fn ones(words: &[u64]) -> impl Iterator<Item = u32> {
-    words.iter().zip(0..).flat_map(|(&word, index): (_, u32)| {
-        let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
-        rests.take_while(|&rest| rest != 0).map(move |rest| u64::BITS * index + rest.trailing_zeros())
-    })
-}
-
-/// The places that have been called. They are listed until the list is as large as a bit for each place would be.
-#[derive(Clone, Default)]
-struct Called {
-    list: Vec<u32>,
-    bits: Vec<u64>,
 }
 
 /// The calls of one sweep.
 pub struct Calls {
     shape: Shape,
-    /// By partition and urgency.
-    called: Vec<[Called; 2]>,
+    /// By partition, places and amounts.
+    called: Vec<Vec<(u32, u32)>>,
+    /// By place. They are zero but while a partition's calls are summed.
+    sums: Vec<u32>,
 }
 
 impl Calls {
     pub fn new(shape: Shape) -> Self {
-        Self { shape, called: vec![Default::default(); shape.partitions()] }
+        Self { shape, called: vec![Vec::new(); shape.partitions()], sums: Vec::new() }
     }
 
+    /// The amount is at least one.
     #[inline]
-    pub fn add(&mut self, vertex: u32, urgency: Urgency) {
+    pub fn add(&mut self, vertex: u32, amount: u32) {
         let (partition, place) = self.shape.locate(vertex);
-        let Called { list, bits } = &mut self.called[partition][urgency as usize];
-        if let Some(word) = bits.get_mut(place / 64) {
-            *word |= 1 << (place % 64);
+        self.called[partition].push((place as u32, amount));
+        if self.called[partition].len() > CALLS_PER_PLACE_MAX * self.shape.range_length as usize {
+            self.sum(partition);
+        }
+    }
+
+    /// Leaves one call for each place, in order.
+    fn sum(&mut self, partition: usize) {
+        let (called, places) = (&mut self.called[partition], self.shape.range_length as usize);
+        if called.len() * SPARSE_ONE_IN < places {
+            called.sort_unstable_by_key(|&(place, _)| place);
+            called.dedup_by(|next, kept| {
+                (next.0 == kept.0).then(|| kept.1 = kept.1.saturating_add(next.1)).is_some()
+            });
             return;
         }
-        list.push(place as u32);
-        let word_count = self.shape.range_length.div_ceil(u64::BITS) as usize;
-        if list.len() >= 2 * word_count {
-            *bits = vec![0; word_count];
-            std::mem::take(list).into_iter().for_each(|place| bits[place as usize / 64] |= 1 << (place % 64));
+        self.sums.resize(places, 0);
+        for (place, amount) in called.drain(..) {
+            self.sums[place as usize] = self.sums[place as usize].saturating_add(amount);
         }
+        called.extend((0..).zip(self.sums.iter_mut().map(std::mem::take)).filter(|&(_, sum)| sum > 0));
     }
 
-    /// Takes all out.
-    pub fn drain(&mut self) -> impl Iterator<Item = Summons> {
-        self.called.iter_mut().enumerate().flat_map(|(partition, called)| {
-            let both = std::mem::take(called).into_iter().zip([Urgency::UnlessFirm, Urgency::Always]);
-            both.filter_map(move |(called, urgency)| {
-                Some(Summons { partition, urgency, places: called.pack()? })
-            })
+    /// One for each partition that has been called.
+    pub fn summonses(&mut self) -> impl Iterator<Item = Summons> {
+        (0..self.called.len()).filter_map(|partition| {
+            self.sum(partition);
+            let (called, mut writer, mut last) = (&self.called[partition], Writer::default(), 0);
+            let step_bits = bits::width(u64::from(called.last()?.0) / called.len() as u64 / 2);
+            for &(place, amount) in called {
+                writer.number((place - std::mem::replace(&mut last, place)).into(), step_bits);
+                writer.number((amount - 1).into(), 0);
+            }
+            Some(Summons { partition, count: called.len(), step_bits, packed: writer.finish() })
         })
     }
-}
 
-impl Called {
-    fn pack(mut self) -> Option<Places> {
-        // A step takes about a byte.
-        if self.bits.iter().map(|word| word.count_ones() as usize).sum::<usize>() > 8 * self.bits.len() {
-            return Some(Places::Bits(self.bits));
-        }
-        self.list.sort_unstable();
-        self.list.dedup();
-        self.list.extend(ones(&self.bits));
-        let mut last = 0;
-        self.list.iter_mut().for_each(|place| *place -= std::mem::replace(&mut last, *place));
-        (!self.list.is_empty()).then_some(Places::Steps(self.list))
+    pub fn clear(&mut self) {
+        self.called.fill(Vec::new());
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
 
     #[test]
-    fn calls_arrive_in_any_form_and_a_few_take_little_room_in_the_largest_level() {
-        for (vertices, count) in [(u32::MAX, 1000), (100_000, 10_000), (1000, 5000)] {
+    fn calls_arrive_summed_and_a_few_take_little_room_in_the_largest_level() {
+        for (vertices, count) in [(u32::MAX, 1000), (100_000, 20_000), (1000, 5000)] {
             let shape = Shape { vertices, range_length: vertices.div_ceil(7) };
             let (mut calls, mut random) = (Calls::new(shape), fastrand::Rng::with_seed(1));
-            let mut made = Vec::from_iter((0..count).map(|_| (random.u32(..vertices), random.bool())));
-            for &(vertex, always) in &made {
-                calls.add(vertex, if always { Urgency::Always } else { Urgency::UnlessFirm });
+            let mut made = BTreeMap::<u32, u32>::new();
+            for _ in 0..count {
+                let (vertex, amount) = (random.u32(..vertices), random.u32(..) >> random.u32(..32) | 1);
+                calls.add(vertex, amount);
+                made.entry(vertex).and_modify(|sum| *sum = sum.saturating_add(amount)).or_insert(amount);
             }
-            let held = calls.called.iter().flatten().map(|it| 4 * it.list.len() + 8 * it.bits.len());
-            assert!(held.sum::<usize>() <= 4 * count);
             let mut heard = Vec::new();
-            for summons in calls.drain() {
-                let (first, always) =
-                    (shape.range(summons.partition).start, summons.urgency == Urgency::Always);
-                summons.for_each_place(|place| heard.push((first + place as u32, always)));
+            for summons in calls.summonses() {
+                let first = shape.range(summons.partition).start;
+                summons.for_each(|place, amount| heard.push((first + place as u32, amount)));
             }
-            made.sort_unstable();
-            made.dedup();
-            heard.sort_unstable();
-            assert_eq!((heard, calls.drain().count()), (made, 0));
+            assert!(calls.sums.len() <= SPARSE_ONE_IN * count);
+            calls.clear();
+            assert_eq!((heard, calls.summonses().count()), (Vec::from_iter(made), 0));
         }
     }
 }

@@ -1,6 +1,5 @@
 //! Which community suits a vertex best, and which totals have to be read to know that.
 
-use super::numbering::Tally;
 use super::share::Scale;
 
 /// In a large graph most of a vertex's first choices are ties but for this share of the weight, and the smallest community
@@ -14,10 +13,12 @@ pub struct Choice {
     pub weight: u64,
     /// In modularity.
     pub gain: f64,
+    /// The least by which its score exceeds any other's, as a weight.
+    pub lead: f64,
 }
 
-/// The tallied community that adds most to the modularity; the vertex's own if
-/// none is better. If that turns on totals that have not been read, it asks for them instead.
+/// Of the communities in `tally`, each with the weight of the links to it, the one that adds most to the modularity. The vertex's
+/// own comes first, and is kept if none is better. If that turns on totals that have not been read, it asks for them instead.
 ///
 /// A community's score is at most the weight to it, so the lighter ones seldom need a total.
 ///
@@ -25,14 +26,16 @@ pub struct Choice {
 pub fn choose(
     scale: Scale,
     degree: u64,
-    tally: &Tally,
+    tally: &[(u32, u64)],
     near_tie: f64,
     mut total_of: impl FnMut(u32) -> Option<i64>,
 ) -> Option<Choice> {
     let pull = scale.pull(degree);
-    let mut others = tally.sums();
-    let (own, own_weight) = others.next().expect("the vertex's own is counted first");
-    let heaviest = others.clone().map(|(_, weight)| weight).fold(own_weight, u64::max);
+    let (&(own, own_weight), others) = tally.split_first().expect("the vertex's own is counted first");
+    let others = others.iter().copied();
+    let (heaviest, second) = others.clone().fold((own_weight, 0), |(first, second), (_, weight)| {
+        (first.max(weight), second.max(first.min(weight)))
+    });
 
     let Some(own_total) = total_of(own) else {
         others.filter(|other| other.1 == heaviest).for_each(|(community, _)| _ = total_of(community));
@@ -41,9 +44,9 @@ pub fn choose(
     let staying = own_weight as f64 - pull * (own_total - degree as i64) as f64;
     let (mut best, mut best_rank, mut complete) = ((own, own_weight, staying), staying, true);
     for weights in [heaviest..heaviest + 1, 0..heaviest] {
-        for (community, weight) in others.clone() {
+        for (community, weight) in others.clone().filter(|(_, weight)| weights.contains(weight)) {
             let trifle = near_tie * weight as f64;
-            if weights.contains(&weight) && weight as f64 > best_rank.max(staying + trifle) {
+            if weight as f64 > best_rank.max(staying + trifle) {
                 let Some(total) = total_of(community) else {
                     complete = false;
                     continue;
@@ -59,11 +62,12 @@ pub fn choose(
         if !complete {
             return None;
         }
-        if best_rank >= heaviest as f64 - 1.0 {
+        if best_rank >= second.min(heaviest.saturating_sub(1)) as f64 {
             break;
         }
     }
-    Some(Choice { community: best.0, weight: best.1, gain: scale.reward(best.2 - staying) })
+    let lead = best.2 - if best.1 == heaviest { second } else { heaviest } as f64;
+    Some(Choice { community: best.0, weight: best.1, gain: scale.reward(best.2 - staying), lead })
 }
 
 #[cfg(test)]
@@ -74,11 +78,8 @@ mod tests {
     fn a_near_tie_goes_to_the_larger_community_and_is_no_reason_to_leave() {
         // A community's number is its total.
         let chosen = |weights: &[(u32, u64)], near_tie| {
-            let mut tally = Tally::default();
-            tally.reset(weights.len());
-            weights.iter().for_each(|&(community, weight)| tally.add(community, weight));
             let scale = Scale { graph_degree: 1e7, resolution: 1.0 };
-            choose(scale, 10, &tally, near_tie, |community| Some(community.into())).unwrap().community
+            choose(scale, 10, weights, near_tie, |community| Some(community.into())).unwrap().community
         };
         let alone = [(10, 0), (20, 1), (1500, 1), (900, 1), (5000, 1)];
         assert_eq!([0.0, NEAR_TIE].map(|near_tie| chosen(&alone, near_tie)), [20, 1500]);

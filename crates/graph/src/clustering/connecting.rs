@@ -8,9 +8,8 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, VisitState};
-use super::choosing;
+use super::choosing::Choice;
 use super::level::{Fetch, Level};
-use super::numbering::Tally;
 use super::share::Share;
 use crate::crew::Crew;
 
@@ -91,7 +90,7 @@ pub fn settle_loners(
 fn weigh_around(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Result<u64> {
     let (mut inside, mut trailing) = (0, Vec::new());
     let rows = vertices.iter().map(|&vertex| (vertex, share.links(vertex)));
-    block::survey(crew, level, share, rows, Fetch::LABELS, |block, visit| {
+    block::survey(crew, level, None, share, rows, Fetch::LABELS, |block, visit| {
         for (link, neighbour) in block.inner_links(visit, share) {
             match share.leading_links(visit.vertex).contains(&link) {
                 true => inside += share.weight(link),
@@ -106,21 +105,19 @@ fn weigh_around(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32])
 
 /// The wishes of those of `vertices` that are still alone.
 fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Result<Vec<Wish>> {
-    let (mut wishes, mut tally) = (Vec::new(), Tally::default());
+    let mut wishes = Vec::new();
     let rows = vertices.iter().map(|&vertex| (vertex, share.links(vertex)));
     block::visit(crew, level, share, rows, usize::MAX, Fetch::LABELS, |block, visit| {
         let (vertex, from) = (visit.vertex, block.label(visit));
-        let Some(own_total) = block.total(from) else { return VisitState::Waiting };
+        let Some(own_total) = block.own_total(visit) else { return VisitState::Waiting };
         if own_total == 0 || own_total as u64 != share.degree(vertex) {
             return VisitState::Over;
         }
-        block.count(visit, share, &mut tally);
-        let Some(choosing::Choice { community: to, weight, .. }) =
-            choosing::choose(share.scale, share.degree(vertex), &tally, 0.0, |it| block.total(it))
+        let Some(Choice { community: to, weight, .. }) = block.choose(visit, share, (0.0, 0), |_, _| true)
         else {
             return VisitState::Waiting;
         };
-        let total = block.total(to).expect("the choice turned on it") as u64;
+        let total = block.total(to) as u64;
         let wish = Wish { vertex, degree: share.degree(vertex), from, to, weight, total };
         wishes.extend((to != from && wish.gains(total, share)).then_some(wish));
         VisitState::Over

@@ -6,6 +6,7 @@ use std::ops::Range;
 use anyhow::Result;
 use foldhash::fast::FixedState;
 
+use super::atlas::Atlas;
 use super::block::{self, Block, Visit};
 use super::grouping;
 use super::level::{Fetch, Level};
@@ -25,7 +26,13 @@ pub struct Contracted {
 }
 
 /// `groups` are those of this worker's vertices, and the whole level must have its own.
-pub fn contract(crew: &mut Crew, level: &Level, share: &Share, groups: &[u32]) -> Result<Contracted> {
+pub fn contract(
+    crew: &mut Crew,
+    level: &Level,
+    atlas: Option<&Atlas>,
+    share: &Share,
+    groups: &[u32],
+) -> Result<Contracted> {
     let mut members = Vec::from_iter(groups.iter().copied().zip(share.owners.vertices()));
     members.sort_unstable_by_key(|&(group, vertex)| u64::from(group) << 32 | u64::from(vertex));
 
@@ -34,7 +41,7 @@ pub fn contract(crew: &mut Crew, level: &Level, share: &Share, groups: &[u32]) -
     let (mut edges, mut inside) = (Edges::default(), 0);
     let edge = |((from, to), weight)| Edge { from, to, weight };
     let rows = members.into_iter().map(|(_, vertex)| (vertex, share.leading_links(vertex)));
-    block::survey(crew, level, share, rows, Fetch::MARKS, |block, visit| {
+    block::survey(crew, level, atlas, share, rows, Fetch::MARKS, |block, visit| {
         let own = block.marks(visit);
         let mut within = loop_weight(share, visit.vertex, &visit.links);
         inside += within;
@@ -54,8 +61,10 @@ pub fn contract(crew: &mut Crew, level: &Level, share: &Share, groups: &[u32]) -
         }
     })?;
     edges.extend(sums.into_iter().map(edge));
+    crew.lap("summing the edges");
     let ends = grouping::coarse_vertices(crew, level, edges.ends_mut().map(|end| *end).collect())?;
     edges.ends_mut().zip(ends).for_each(|(end, vertex)| *end = vertex);
+    crew.lap("numbering their ends");
     Ok(Contracted { edges, inside })
 }
 
@@ -63,16 +72,18 @@ pub fn contract(crew: &mut Crew, level: &Level, share: &Share, groups: &[u32]) -
 pub fn weigh_inside(
     crew: &mut Crew,
     level: &Level,
+    atlas: Option<&Atlas>,
     share: &Share,
     mut also: impl FnMut(&Block, &Visit),
 ) -> Result<u64> {
     let mut inside = 0;
     let rows = share.owners.vertices().map(|vertex| (vertex, share.leading_links(vertex)));
-    block::survey(crew, level, share, rows, Fetch::LABELS, |block, visit| {
+    block::survey(crew, level, atlas, share, rows, Fetch::LABELS, |block, visit| {
         inside += block.weigh(visit, share).0;
         inside += loop_weight(share, visit.vertex, &visit.links);
         also(block, visit);
     })?;
+    crew.lap("weighing the inner edges");
     Ok(inside)
 }
 

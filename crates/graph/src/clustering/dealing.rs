@@ -69,7 +69,9 @@ impl Packing {
 
     /// Each worker brings any edges, and each edge becomes a link at both of its ends. Of earlier depots, only those to `retain` are left.
     pub fn deal(self, crew: &mut Crew, edges: Edges, retain: &[Depot]) -> Result<Depot> {
-        crew.deposit(self.parcels(edges), retain)
+        let parcels = self.parcels(edges);
+        crew.lap(format_args!("packing {} bytes", parcels.iter().map(Vec::len).sum::<usize>()));
+        crew.deposit(parcels, retain).inspect(|_| crew.lap("depositing"))
     }
 
     /// From a partition's joined parcels.

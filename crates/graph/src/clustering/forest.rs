@@ -91,11 +91,27 @@ impl Sets {
         Self { parents: (0..count as u32).collect() }
     }
 
-    /// Of the two roots, that of the lower `rank` stays one.
-    pub fn unite<Rank: Ord>(&mut self, pair: [usize; 2], rank: impl Fn(usize) -> Rank) {
+    /// Of the two roots, that of the lower `rank` stays one. It returns whether they were two.
+    pub fn unite<Rank: Ord>(&mut self, pair: [usize; 2], rank: impl Fn(usize) -> Rank) -> bool {
         let [one, other] = pair.map(|place| self.root(place));
         let (child, parent) = if rank(one) > rank(other) { (one, other) } else { (other, one) };
         self.parents[child] = parent as u32;
+        child != parent
+    }
+
+    /// Numbers the sets, whose ranks must have been the places themselves. Returns each place's number, and each set's root.
+    pub fn into_numbers(mut self) -> (Vec<u32>, Vec<u32>) {
+        let mut roots = Vec::new();
+        for place in 0..self.parents.len() {
+            self.parents[place] = match self.parents[place] as usize {
+                parent if parent < place => self.parents[parent],
+                _ => {
+                    roots.push(place as u32);
+                    roots.len() as u32 - 1
+                }
+            };
+        }
+        (self.parents, roots)
     }
 
     pub fn root(&mut self, mut place: usize) -> usize {

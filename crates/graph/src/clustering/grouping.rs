@@ -90,6 +90,7 @@ pub fn inherit(
         }
     })?;
     crew.barrier()?;
+    crew.lap("choosing the heirs");
 
     let groups = entries.iter().map(|entry| entry.group).collect();
     let labels = look_up(crew, level, groups, |group, entry| group ^ entry.heir)?;

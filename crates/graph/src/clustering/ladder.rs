@@ -34,10 +34,16 @@ impl Ladder {
             share.owners = owners;
             return Ok(());
         }
+        crew.lap("meeting");
         let packing = Packing::new(top.shape, !below.is_empty() || state.graph.is_weighted);
+        let is_lacking = |it: &usize| held.as_ref().is_none_or(|share| !share.owners.own.contains(it));
+        let lacking = Vec::from_iter(owners.own.iter().copied().filter(is_lacking));
+        let mut all = crew.group.withdraw_each(crew.client, top.depot, &lacking)?.into_iter();
+        crew.lap("withdrawing");
         let share = Share::assemble(owners, scale, held.as_deref(), |partition| {
-            Ok(packing.pile(partition, crew.group.withdraw(crew.client, top.depot, partition)?))
+            Ok(packing.pile(partition, all.next().expect("it has been withdrawn")))
         })?;
+        crew.lap("building rows");
         match held {
             Some(held) => *held = share,
             None => self.0.push((top.depot, share)),

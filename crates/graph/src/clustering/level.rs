@@ -23,6 +23,9 @@ const LOAD_RECORDS: usize = 1 << 20;
 const READS_IN_FLIGHT_MAX: usize = 3;
 const MOVES_IN_FLIGHT_MAX: usize = 16_384;
 
+/// The label of a vertex that has not entered a community, and is in no total. Only a level that [has blanks](Level::has_blanks) knows any.
+pub const BLANK: u32 = 0;
+
 /// What a record holds. A field that was not fetched counts as zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Entry {
@@ -74,6 +77,13 @@ pub struct Moves {
 }
 
 impl Moves {
+    /// For a vertex whose label is blank. Entries and other moves do not mix.
+    pub fn push_entry(&mut self, vertex: u32, degree: u64, to: u32) {
+        self.vertices.push(vertex.into());
+        self.labels[1].push(to);
+        self.amounts[1].push(degree as i64);
+    }
+
     pub fn push(&mut self, vertex: u32, degree: u64, from: u32, to: u32) {
         self.vertices.push(vertex.into());
         for (side, (label, amount)) in [(from, -(degree as i64)), (to, degree as i64)].into_iter().enumerate()
@@ -106,13 +116,15 @@ pub struct Level {
     /// Then a visit reads totals from the state of its labels. Otherwise, if such a vertex left its community between the two
     /// reads, all its neighbours would rush into the void. An older state costs more trips, and may be gone.
     pub has_heavy_vertices: bool,
+    /// Then a vertex whose label is [`BLANK`] counts as alone, and its first move takes nothing from any total.
+    pub has_blanks: bool,
 }
 
 impl Level {
     /// Finds a table that has been created.
     pub fn open(crew: &mut Crew, role: Role, depth: usize, shape: Shape) -> Result<Self> {
         let name = table_name(role, depth, shape);
-        Self::new(crew.group.table(crew.client, &name, &schema(), shape.vertices.into())?)
+        Self::new(crew.table(&name, &schema(), shape.vertices.into())?)
     }
 
     /// All workers call this together. The table may be left from an earlier try, with any contents.
@@ -136,6 +148,7 @@ impl Level {
             heir: table.field("heir")?,
             keeps_groups: true,
             has_heavy_vertices: true,
+            has_blanks: false,
             total: table.field("total")?,
             table,
         })
@@ -200,11 +213,14 @@ impl Level {
             let (shifts, mut updates);
             updates = Updates::new();
             updates.set(&vertices, self.label, &to);
-            if self.keeps_groups {
+            if self.keeps_groups && !self.has_blanks {
                 shifts = Vec::from_iter(from.iter().zip(&to).map(|(from, &to)| from.wrapping_sub(to)));
                 updates.add(&vertices, self.shift, &shifts);
             }
-            updates.add(&left, self.total, &lost).add(&joined, self.total, &gained);
+            if !self.has_blanks {
+                updates.add(&left, self.total, &lost);
+            }
+            updates.add(&joined, self.total, &gained);
             client.submit_update_each(std::iter::repeat(0), &updates)?;
         }
         Ok(vertices.len())
@@ -307,6 +323,7 @@ impl Level {
         let sums = sums.iter().flatten().map(|&(community, sum)| (share.row(community), sum));
         let occupied = occupied_rows(share.owners.vertices(), &entries, sums)?;
         let penalty = occupied.iter().map(|&row| share.scale.penalty(entries[row].total as u64)).sum();
+        crew.lap("checking the totals");
         Ok(Audited { entries, occupied, penalty })
     }
 }

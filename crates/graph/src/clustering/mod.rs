@@ -9,11 +9,13 @@
 //! | `splitting`, `forest`, `connecting` | the last step, which leaves every community connected |
 //! | `hierarchy` | the result |
 //! | `block` | the pipelined reads and updates of visits |
+//! | `atlas` | a small level's labels, all at once, for passes in which nothing moves |
 //! | `level` | one level's table, and the check of its totals |
 //! | `owners` | a level's partitions, and who has them |
 //! | `share`, `dealing`, `bits`, `ladder` | a worker's edges, and how they reach it |
 //! | `numbering` | the small hash tables of blocks and visits |
 
+mod atlas;
 mod bits;
 mod block;
 mod calls;

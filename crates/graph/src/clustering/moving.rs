@@ -6,10 +6,9 @@ use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, Block, Visit, VisitState};
-use super::calls::{Calls, Urgency};
-use super::choosing::{NEAR_TIE, choose};
-use super::level::{Fetch, Level};
-use super::numbering::Tally;
+use super::calls::Calls;
+use super::choosing::{Choice, NEAR_TIE};
+use super::level::{BLANK, Entry, Fetch, Level};
 use super::share::Share;
 use crate::crew::Crew;
 use crate::earlier::Toll;
@@ -18,6 +17,8 @@ use crate::earlier::Toll;
 const GAIN_MIN: f64 = 3e-4;
 /// In a large graph, so is a sweep that adds less than this for each time that it has followed the graph's links.
 const SWEEP_YIELD_MIN: f64 = 3e-3;
+/// The trips and the meeting of even the shortest sweep cost as much as to follow this share of the level's links.
+const SWEEP_COST_MIN: f64 = 0.5;
 /// A smaller graph takes seconds at most, and has few near ties.
 const LARGE_GRAPH_EDGES: u64 = 1 << 23;
 const SWEEPS_MAX: usize = 32;
@@ -31,6 +32,11 @@ const SAMPLED_ONE_IN: usize = 16;
 const SAMPLE_MIN: usize = 4096;
 /// Vertices are numbered at random, so many are shuffled in runs of this length, whose rows lie together in memory.
 const RUN_VERTICES: usize = 32;
+
+/// The calls to a vertex seldom all favour the same community. So in a large graph it sleeps until they are this many times its lead.
+const CALLS_PER_LEAD: f64 = 2.0;
+/// In a smaller graph the totals count for more, and no call tells of those. There one neighbour that leaves wakes any vertex.
+const SMALL_GRAPH_SLACK_MAX: u32 = 2;
 
 /// How a level's visits may overlap. It is the same in every worker.
 #[derive(Clone, Copy)]
@@ -102,6 +108,12 @@ pub struct Sweeps {
     pub gain: f64,
 }
 
+impl Sweeps {
+    fn of_visit(visit: &Visit, gain: f64, moves: bool) -> Self {
+        Self { count: 0, visits: 1, links: visit.links.len() as u64, moves: moves.into(), gain }
+    }
+}
+
 impl std::ops::AddAssign for Sweeps {
     fn add_assign(&mut self, other: Self) {
         self.count += other.count;
@@ -115,12 +127,10 @@ impl std::ops::AddAssign for Sweeps {
 /// All that a worker remembers of a vertex between visits. It says whether and when to visit, no more.
 #[derive(Clone, Copy, Default)]
 struct Memo {
-    is_asleep: bool,
+    /// The calls that it takes to wake it. At zero it is awake.
+    slack: u32,
     /// Whether it moved on its last visit.
     is_restless: bool,
-    /// Whether most of its links led into its community at its last visit. Then only
-    /// a neighbour that leaves that community can make another the heavier.
-    is_firm: bool,
     /// A hash of where the last visit left it, or zero before the first.
     turn: u16,
 }
@@ -131,9 +141,10 @@ pub struct Mover {
     /// By partition, and empty for those of others.
     memos: Vec<Vec<Memo>>,
     start: Start,
-    toll: Toll,
+    pace: Pace,
+    /// Calls are counted in the graph's mean weights. This is how many of those a weight of one is.
+    calls_per_weight: f64,
     calls: Calls,
-    tally: Tally,
     random: Rng,
     salt: u64,
     /// What this worker has done in the present sweep.
@@ -145,9 +156,10 @@ pub struct Mover {
 impl Mover {
     pub fn new(share: &Share, pace: Pace, start: Start) -> Self {
         let mut random = Rng::with_seed(pace.seed.wrapping_add(share.owners.place as u64));
-        let (shape, (tally, own, all)) = (share.owners.shape, Default::default());
+        let (shape, (own, all)) = (share.owners.shape, Default::default());
         let (memos, salt) = (vec![Vec::new(); shape.partitions()], random.u64(..) | 1);
-        Self { memos, start, toll: pace.toll, calls: Calls::new(shape), tally, random, salt, own, all }
+        let calls_per_weight = 2.0 * pace.graph_edges as f64 / share.scale.graph_degree.max(1.0);
+        Self { memos, start, pace, calls_per_weight, calls: Calls::new(shape), random, salt, own, all }
     }
 
     /// After a change of the group, has every worker go on from where the furthest had come.
@@ -156,18 +168,46 @@ impl Mover {
         Ok(())
     }
 
+    /// The first sweep of a large graph, on a table of zeros. Each vertex *enters* the community that suits it, perhaps
+    /// its own, and is in no total until then. So no load comes first, and a move changes two records.
+    ///
+    /// Its label shows who has entered, so a sweep that `is_resumed` goes on where it was. Nobody may take the label
+    /// that means blank, and the vertex of that number stays alone.
+    pub fn enter(&mut self, crew: &mut Crew, level: &Level, share: &Share, is_resumed: bool) -> Result<()> {
+        let mut blank = self.awake(share);
+        if is_resumed {
+            self.rejoin(crew)?;
+            let mut entries = level.read(crew, Fetch::LABELS, blank.iter().copied())?.into_iter();
+            blank.retain(|_| entries.next().is_some_and(|entry| entry.label == BLANK));
+        }
+        if blank.first() == Some(&BLANK) {
+            let vertex = blank.swap_remove(0);
+            level.write(
+                crew,
+                Fetch::LABELS_AND_TOTALS,
+                [(vertex, Entry::alone(share, vertex))].into_iter(),
+            )?;
+        }
+        self.shuffle(&mut blank);
+        let (rows, at_once) = (blank.iter().map(|&it| (it, share.links(it))), self.at_once(share));
+        block::visit(crew, level, share, rows, at_once, Fetch::LABELS_AND_TOTALS, |block, visit| {
+            let degree = share.degree(visit.vertex);
+            let choice = block.choose(visit, share, (NEAR_TIE, degree), |end, _| end != BLANK);
+            let Some(Choice { community: to, gain, .. }) = choice else { return VisitState::Waiting };
+            block.commit_entry(visit, degree, to);
+            self.own += Sweeps::of_visit(visit, gain, to != visit.vertex);
+            self.memo(share, visit.vertex).turn = self.turn(to);
+            VisitState::Over
+        })?;
+        self.all.count = 0;
+        self.end_sweep(crew, share).map(drop)
+    }
+
     /// Visits the vertices that are awake, waits for the others, and returns whether the level has settled.
-    pub fn sweep(&mut self, crew: &mut Crew, level: &Level, share: &Share, pace: Pace) -> Result<bool> {
-        let is_inherited = self.start == Start::Inherited;
+    pub fn sweep(&mut self, crew: &mut Crew, level: &Level, share: &Share) -> Result<bool> {
+        let (is_inherited, pace) = (self.start == Start::Inherited, self.pace);
         let (owners, mut awake) = (&share.owners, self.awake(share));
-        if self.is_first_of_large_graph() {
-            // It puts no vertex to sleep, so after a loss it would begin all over.
-            awake.retain(|&vertex| self.memo(share, vertex).turn == 0);
-        }
-        match awake.len() > RUN_VERTICES * SAMPLE_MIN {
-            true => self.random.shuffle(awake.as_chunks_mut::<RUN_VERTICES>().0),
-            false => self.random.shuffle(&mut awake),
-        }
+        self.shuffle(&mut awake);
         // The same in every worker, so that all agree on when to stop.
         let mut visited_share = 1.0;
         if is_inherited && self.all.count == 0 {
@@ -179,30 +219,46 @@ impl Mover {
         // Each worker takes the communities in an order of its own, or all would be in one at once.
         awake.sort_by_cached_key(|&vertex| self.memo(share, vertex).turn);
 
-        let steps = if owners.count == 1 { 1 } else { STEPS_PER_SWEEP };
-        let at_once_max = if pace.is_in_turn(share) { block::IN_TURN_MAX } else { usize::MAX };
-        let at_once = share.row_count().div_ceil(steps).min(at_once_max);
-        let are_alone = matches!(self.start, Start::Alone | Start::LargeGraph) && self.all.count == 0;
-        let fetch = if are_alone { Fetch::LABELS_AND_TOTALS } else { Fetch::LABELS };
+        let fetch = if self.are_alone() { Fetch::LABELS_AND_TOTALS } else { Fetch::LABELS };
         for turn in 0..pace.turns(share) {
             if turn > 0 {
                 crew.barrier()?;
             }
             if turn == owners.place % pace.turns(share) {
                 let vertices = awake.iter().map(|&vertex| (vertex, share.links(vertex)));
-                block::visit(crew, level, share, vertices, at_once, fetch, |block, visit| {
+                block::visit(crew, level, share, vertices, self.at_once(share), fetch, |block, visit| {
                     self.visit(share, block, visit)
                 })?;
             }
         }
         drop(awake);
         let Sweeps { gain, links, .. } = self.end_sweep(crew, share)?;
-        let cost = if pace.is_large_graph() { links as f64 / (2 * pace.graph_edges) as f64 } else { 0.0 };
+        let least = SWEEP_COST_MIN * pace.level_cost() * visited_share;
+        let cost =
+            if pace.is_large_graph() { least.max(links as f64 / (2 * pace.graph_edges) as f64) } else { 0.0 };
         Ok(gain < (pace.trifle() * visited_share).max(SWEEP_YIELD_MIN * cost) || self.all.count >= SWEEPS_MAX)
     }
 
-    fn is_first_of_large_graph(&self) -> bool {
-        self.start == Start::LargeGraph && self.all.count == 0
+    fn are_alone(&self) -> bool {
+        matches!(self.start, Start::Alone | Start::LargeGraph) && self.all.count == 0
+    }
+
+    fn shuffle(&mut self, vertices: &mut [u32]) {
+        match vertices.len() > RUN_VERTICES * SAMPLE_MIN {
+            true => self.random.shuffle(vertices.as_chunks_mut::<RUN_VERTICES>().0),
+            false => self.random.shuffle(vertices),
+        }
+    }
+
+    /// The most vertices between their read and their move.
+    fn at_once(&self, share: &Share) -> usize {
+        let steps = if share.owners.count == 1 { 1 } else { STEPS_PER_SWEEP };
+        let most = if self.pace.is_in_turn(share) { block::IN_TURN_MAX } else { usize::MAX };
+        share.row_count().div_ceil(steps).min(most)
+    }
+
+    fn turn(&self, community: u32) -> u16 {
+        ((u64::from(community).wrapping_mul(self.salt) >> 48) as u16).max(1)
     }
 
     /// Every vertex of a partition that is new to this worker is awake.
@@ -214,7 +270,7 @@ impl Mover {
                 if share.owners.own.contains(&partition) { vertices.len() } else { 0 },
                 Memo::default(),
             );
-            awake.extend(vertices.zip(&*memos).filter(|(_, memo)| !memo.is_asleep).map(|(vertex, _)| vertex));
+            awake.extend(vertices.zip(&*memos).filter(|(_, memo)| memo.slack == 0).map(|(vertex, _)| vertex));
         }
         awake
     }
@@ -226,79 +282,76 @@ impl Mover {
 
     fn visit(&mut self, share: &Share, block: &mut Block, visit: &Visit) -> VisitState {
         let (from, degree) = (block.label(visit), share.degree(visit.vertex));
-        let (mut inside, all) = block.weigh(visit, share);
-        let (mut to, mut gain) = (from, 0.0);
+        let (inside, all) = block.weigh(visit, share);
+        let (mut to, mut gain, toll) = (from, 0.0, self.pace.toll.due(degree, inside));
         // Most vertices would stay even if all their other links led to one empty community, and then need no tally.
-        let margin = inside as f64 - (all - inside) as f64;
-        let stays = margin > 0.0 && {
-            let Some(total) = block.total(from) else {
-                return VisitState::Waiting;
-            };
-            margin >= share.scale.pull(degree) * (total - degree as i64) as f64
-        };
-        if !stays {
-            block.count(visit, share, &mut self.tally);
+        let mut lead = inside as f64 - (all - inside) as f64;
+        if lead > 0.0 {
+            let Some(total) = block.own_total(visit) else { return VisitState::Waiting };
+            lead -= share.scale.pull(degree) * (total - degree as i64) as f64;
+        }
+        if lead <= 0.0 {
             let near_tie = if self.start == Start::LargeGraph { NEAR_TIE } else { 0.0 };
-            let Some(choice) = choose(share.scale, degree, &self.tally, near_tie, |it| block.total(it))
-            else {
+            let Some(choice) = block.choose(visit, share, (near_tie, 0), |_, _| true) else {
                 return VisitState::Waiting;
             };
-            if choice.gain >= share.scale.reward(self.toll.due(degree, inside)) {
-                (to, gain, inside) = (choice.community, choice.gain, choice.weight);
+            if choice.community == from || choice.gain >= share.scale.reward(toll) {
+                (to, gain, lead) = (choice.community, choice.gain, choice.lead);
             }
         }
-        self.own.visits += 1;
-        self.own.links += visit.links.len() as u64;
-        self.own.gain += gain;
         // Two neighbours on different workers can each join the other's community at once, for
         // ever. Of two such moves one goes to a higher number, and that one waits a sweep.
         let is_guarded = share.owners.count > 1 && self.all.count >= FIRST_GUARDED_SWEEP;
-        let turn = ((u64::from(to).wrapping_mul(self.salt) >> 48) as u16).max(1);
-        // Nearly every vertex would be called after the graph's first sweep.
-        let is_first = self.is_first_of_large_graph();
-        let memo = self.memo(share, visit.vertex);
-        let waits = is_guarded && memo.is_restless && to > from;
+        let waits = is_guarded && self.memo(share, visit.vertex).is_restless && to > from;
         let moves = !waits && to != from;
-        *memo = Memo { is_asleep: !waits && !is_first, is_restless: moves, is_firm: 2 * inside > all, turn };
+        // Nearly every vertex would be called after the first sweep of such a level.
+        let wakes_all = self.are_alone() && self.pace.is_large_graph();
+        let most = if self.pace.is_large_graph() { u32::MAX } else { SMALL_GRAPH_SLACK_MAX };
+        let slack = if waits || wakes_all { 0 } else { self.as_calls(CALLS_PER_LEAD * lead).min(most) };
+        *self.memo(share, visit.vertex) = Memo { slack, is_restless: moves, turn: self.turn(to) };
+        self.own += Sweeps::of_visit(visit, gain, moves);
         if moves {
             block.commit_move(visit, degree, to);
-            self.own.moves += 1;
         }
-        if moves && !is_first {
-            // A neighbour in the new community has only more reason to stay.
-            let around = block.labels_around(visit).zip(share.neighbours(visit.links.clone()));
-            for (label, &neighbour) in around.filter(|&(label, _)| label != to) {
-                self.calls.add(neighbour, if label == from { Urgency::Always } else { Urgency::UnlessFirm });
+        if moves && !wakes_all {
+            // A neighbour in the new community has only more reason to stay. One in the old loses what the new gains.
+            let links = visit.links.clone().zip(share.neighbours(visit.links.clone()));
+            for (label, (link, &end)) in block.labels_around(visit).zip(links).filter(|it| it.0 != to) {
+                let amount = self.as_calls(share.weight(link) as f64);
+                self.calls.add(end, amount.saturating_mul(1 + u32::from(label == from)));
             }
         }
         VisitState::Over
     }
 
-    /// Waits for the others, wakes the vertices that they have called, and returns what all did.
+    #[inline]
+    fn as_calls(&self, weight: f64) -> u32 {
+        ((weight * self.calls_per_weight + 0.5) as u32).max(1)
+    }
+
+    /// Waits for the others, hears their calls, and returns what all did.
     fn end_sweep(&mut self, crew: &mut Crew, share: &Share) -> Result<Sweeps> {
         let mut messages = vec![(self.own, Vec::new()); crew.size];
-        for summons in self.calls.drain() {
+        for summons in self.calls.summonses() {
             messages[share.owners.holders[summons.partition] as usize].1.push(summons);
         }
         // A loss is most often found just here. Without the calls, the level would seem to have settled.
-        let received = crew.exchange(messages.clone()).inspect_err(|_| {
-            for summons in messages.iter().flat_map(|(_, all)| all) {
-                let first = share.owners.shape.range(summons.partition).start;
-                summons.for_each_place(|place| self.calls.add(first + place as u32, summons.urgency));
-            }
-        })?;
+        let received = crew.exchange(messages)?;
+        self.calls.clear();
         let mut sweep = Sweeps { count: 1, ..Sweeps::default() };
         // Every worker adds the gains in the same order, so all agree on when to stop.
         for (theirs, all) in received {
             sweep += theirs;
             for summons in all {
-                let (memos, is_urgent) =
-                    (&mut self.memos[summons.partition], summons.urgency == Urgency::Always);
-                summons.for_each_place(|place| memos[place].is_asleep &= !is_urgent && memos[place].is_firm);
+                let memos = &mut self.memos[summons.partition];
+                summons
+                    .for_each(|place, amount| memos[place].slack = memos[place].slack.saturating_sub(amount));
             }
         }
         self.own = Sweeps::default();
         self.all += sweep;
+        let Sweeps { links, moves, gain, .. } = sweep;
+        crew.lap(format_args!("sweep {} ({links} links, {moves} moves, {gain:.5} gained)", self.all.count));
         Ok(sweep)
     }
 }

@@ -87,6 +87,17 @@ impl Owners {
         self.ranges().flatten()
     }
 
+    /// A value for each vertex of the level, from each worker's for its own.
+    pub fn join<'a>(&self, by_rank: impl Iterator<Item = &'a [u32]>) -> Vec<u32> {
+        let (mut rests, mut all) =
+            (Vec::from_iter(by_rank), Vec::with_capacity(self.shape.vertices as usize));
+        for (partition, &rank) in self.holders[..self.shape.partitions()].iter().enumerate() {
+            let values = rests[rank as usize].split_off(..self.shape.range(partition).len());
+            all.extend_from_slice(values.expect("each of its vertices has one"));
+        }
+        all
+    }
+
     /// Sends each key, with a note, to the key's owner. Returns what this worker got from each.
     pub fn tell<Note: Clone + Serialize + DeserializeOwned>(
         &self,

@@ -6,11 +6,9 @@
 
 use anyhow::Result;
 
-use super::block::{self, VisitState};
-use super::choosing;
+use super::block::{self, Marks, VisitState};
 use super::level::{Entry, Fetch, Level};
 use super::moving::Pace;
-use super::numbering::Tally;
 use super::share::Share;
 use crate::crew::Crew;
 
@@ -32,7 +30,6 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
     fastrand::Rng::with_seed(pace.seed).shuffle(&mut vertices);
     vertices.sort_by_cached_key(|&vertex| entries[share.row(vertex)].label);
     let at_once = if rounds == 1 { block::IN_TURN_MAX } else { usize::MAX };
-    let mut tally = Tally::default();
     for round in 0..rounds {
         let due = vertices.iter().filter(|&&vertex| round_of(vertex) == round);
         block::visit(
@@ -44,19 +41,15 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
             Fetch::MARKS_AND_TOTALS,
             |block, visit| {
                 let (vertex, degree) = (visit.vertex, share.degree(visit.vertex));
-                if block.total(vertex) != Some(degree as i64) {
+                if block.own_total(visit) != Some(degree as i64) {
                     return VisitState::Over;
                 }
-                tally.reset(1 + visit.links.len());
-                tally.add(vertex, 0);
-                let links = visit.links.clone().zip(share.neighbours(visit.links.clone()));
-                for (other, (link, &neighbour)) in block.marks_around(visit).zip(links) {
+                let community = block.marks(visit).group;
+                let counts = |neighbour, other: Marks| {
                     let may_leave = rounds > 1 && other.label == neighbour && round_of(neighbour) == round;
-                    if other.group == block.marks(visit).group && !may_leave {
-                        tally.add(other.label, share.weight(link));
-                    }
-                }
-                match choosing::choose(share.scale, degree, &tally, 0.0, |cell| block.total(cell)) {
+                    other.group == community && !may_leave
+                };
+                match block.choose(visit, share, (0.0, 0), counts) {
                     None => return VisitState::Waiting,
                     Some(best) if best.community != vertex => {
                         block.commit_move(visit, degree, best.community)

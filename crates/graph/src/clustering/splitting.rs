@@ -1,7 +1,8 @@
 //! Splits each community into its connected *pieces*. The largest keeps the label, and the others, the *strays*, move to vacant ones.
 //!
 //! A community's owner is sent its members and its inner edges, which are found on the pass that weighs them.
-//! Only a *giant*, which is too much for one worker, takes the many rounds of a [`Forest`].
+//! Only a *giant*, which is too much for one worker, takes the many rounds of a [`Forest`]. With an [`Atlas`],
+//! each worker finds all the pieces itself, from the few edges that join anything.
 
 use std::ops::Range;
 
@@ -9,11 +10,12 @@ use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
+use super::atlas::Atlas;
 use super::block;
 use super::contracting::weigh_inside;
 use super::forest::{Forest, Sets};
 use super::grouping::greatest;
-use super::level::{Audited, Fetch, Level};
+use super::level::{Audited, Entry, Fetch, Level};
 use super::numbering::Numbering;
 use super::owners::{step_on, step_to};
 use super::share::Share;
@@ -52,6 +54,8 @@ enum Verdict {
     Stray(u32),
 }
 
+type Verdicts = Vec<(u32, Verdict)>;
+
 /// One worker's side of a level whose communities are all connected.
 pub struct Split {
     /// The weight of its edges inside communities.
@@ -63,32 +67,14 @@ pub struct Split {
 }
 
 /// Checks the totals first. It changes the level only by moves, so it can be done again from any point.
-pub fn split(crew: &mut Crew, level: &Level, share: &Share) -> Result<Split> {
+pub fn split(crew: &mut Crew, level: &Level, share: &Share, edges: u64) -> Result<Split> {
     let Audited { entries, occupied, .. } = level.audit(crew, share, Fetch::LABELS_AND_TOTALS)?;
-    let most = GIANT_SHARE * share.scale.graph_degree / share.owners.count as f64;
-    let own = share.owners.vertices().zip(&entries).filter(|(_, entry)| entry.total as f64 > most);
-    let giants = HashSet::from_iter(crew.gather(Vec::from_iter(own.map(|(label, _)| label)))?.concat());
     let labels = Vec::from_iter(entries.iter().map(|entry| entry.label));
-    drop(entries);
-
-    let (mut messages, mut last) = (vec![Rows::default(); crew.size], vec![0; crew.size]);
-    let inside = weigh_inside(crew, level, share, |block, visit| {
-        if !giants.contains(&block.label(visit)) {
-            let owner = share.owners.owner(block.label(visit));
-            let Rows { members, ends } = &mut messages[owner];
-            let before = ends.len();
-            ends.extend(block.inner_links(visit, share).map(|(_, end)| Vertex(end)));
-            members.push((step_to(&mut last[owner], visit.vertex), (ends.len() - before) as u32));
-        }
-    })?;
-    let received = crew.exchange(messages)?;
-    let verdicts = judge(crew, level, received)?;
-    let mut verdicts = share.owners.tell(crew, verdicts)?.concat();
-    if !giants.is_empty() {
-        let members = share.owners.vertices().zip(&labels).map(|(vertex, &label)| Member { vertex, label });
-        let members = Vec::from_iter(members.filter(|it| giants.contains(&it.label)));
-        verdicts.extend(judge_in_a_forest(crew, level, share, &members)?);
-    }
+    let (inside, verdicts) = match Atlas::gather(crew, &share.owners, edges, &entries)? {
+        Some(atlas) => judge_by_atlas(crew, level, share, &atlas)?,
+        None => judge_at_owners(crew, level, share, entries, &labels)?,
+    };
+    crew.lap("finding the pieces");
 
     let (mut loners, mut strays) = (Vec::new(), Vec::new());
     for (vertex, verdict) in verdicts {
@@ -107,13 +93,91 @@ pub fn split(crew: &mut Crew, level: &Level, share: &Share) -> Result<Split> {
     let moves = strays.iter().zip(targets);
     level.commit(crew, moves.map(|(&(it, _), to)| (it, share.degree(it), labels[share.row(it)], to)))?;
     crew.barrier()?;
+    crew.lap("moving the strays");
     loners.extend(roots);
     let communities = share.owners.vertices().zip(is_occupied).filter(|it| it.1).map(|it| it.0).collect();
     Ok(Split { inside, communities, loners })
 }
 
+/// This worker's weight inside communities, and the verdicts on its vertices.
+///
+/// One inner link of each vertex joins up nearly all, so few of the other edges need to be passed round.
+fn judge_by_atlas(crew: &mut Crew, level: &Level, share: &Share, atlas: &Atlas) -> Result<(u64, Verdicts)> {
+    let (labels, mut sets) = (&atlas.labels, Sets::new(atlas.labels.len()));
+    let some_inner_end = |vertex: u32| {
+        let mut links = share.links(vertex).zip(share.neighbours(share.links(vertex)));
+        let inner = links
+            .find(|&(link, &end)| labels[end as usize] == labels[vertex as usize] && share.weight(link) > 0);
+        inner.map_or(vertex, |(_, &end)| end)
+    };
+    let ends = crew.gather(Vec::from_iter(share.owners.vertices().map(some_inner_end)))?;
+    for (vertex, end) in share.owners.join(ends.iter().map(Vec::as_slice)).into_iter().enumerate() {
+        sets.unite([vertex, end as usize], |root| root);
+    }
+    // The sets so far are numbered densely, so that what follows stays in the cache.
+    let (parts, firsts) = sets.into_numbers();
+    let (mut sets, mut pairs, mut others) = (Sets::new(firsts.len()), Vec::new(), Vec::new());
+    let inside = weigh_inside(crew, level, Some(atlas), share, |block, visit| {
+        let own = parts[visit.vertex as usize];
+        others.extend(block.inner_links(visit, share).map(|(_, end)| parts[end as usize]));
+        let joins = |&other: &u32| sets.unite([own as usize, other as usize], |root| root);
+        pairs.extend(others.drain(..).filter(joins).map(|other| [own, other]));
+    })?;
+    for pair in crew.gather(pairs)?.into_iter().flatten() {
+        sets.unite(pair.map(|part| part as usize), |root| root);
+    }
+
+    let (pieces, first_parts) = sets.into_numbers();
+    let (root_of, mut sizes) =
+        (|piece: usize| firsts[first_parts[piece] as usize], vec![0u32; first_parts.len()]);
+    parts.iter().for_each(|&part| sizes[pieces[part as usize] as usize] += 1);
+    let largest = greatest((0..sizes.len()).map(|it| (labels[root_of(it) as usize], (sizes[it], it))));
+    let verdicts = share.owners.vertices().filter_map(|vertex| {
+        match (pieces[parts[vertex as usize] as usize] as usize, largest[&labels[vertex as usize]]) {
+            (piece, (size, kept)) if piece == kept => (size == 1).then_some((vertex, Verdict::MayBeAlone)),
+            (piece, _) => Some((vertex, Verdict::Stray(root_of(piece)))),
+        }
+    });
+    Ok((inside, verdicts.collect()))
+}
+
+/// The same, for a level of any size.
+fn judge_at_owners(
+    crew: &mut Crew,
+    level: &Level,
+    share: &Share,
+    entries: Vec<Entry>,
+    labels: &[u32],
+) -> Result<(u64, Verdicts)> {
+    let most = GIANT_SHARE * share.scale.graph_degree / share.owners.count as f64;
+    let own = share.owners.vertices().zip(&entries).filter(|(_, entry)| entry.total as f64 > most);
+    let giants = HashSet::from_iter(crew.gather(Vec::from_iter(own.map(|(label, _)| label)))?.concat());
+    drop(entries);
+
+    let (mut messages, mut last) = (vec![Rows::default(); crew.size], vec![0; crew.size]);
+    let inside = weigh_inside(crew, level, None, share, |block, visit| {
+        if !giants.contains(&block.label(visit)) {
+            let owner = share.owners.owner(block.label(visit));
+            let Rows { members, ends } = &mut messages[owner];
+            let before = ends.len();
+            ends.extend(block.inner_links(visit, share).map(|(_, end)| Vertex(end)));
+            members.push((step_to(&mut last[owner], visit.vertex), (ends.len() - before) as u32));
+        }
+    })?;
+    let received = crew.exchange(messages)?;
+    crew.lap("exchanging them");
+    let verdicts = judge(crew, level, received)?;
+    let mut verdicts = share.owners.tell(crew, verdicts)?.concat();
+    if !giants.is_empty() {
+        let members = share.owners.vertices().zip(labels).map(|(vertex, &label)| Member { vertex, label });
+        let members = Vec::from_iter(members.filter(|it| giants.contains(&it.label)));
+        verdicts.extend(judge_in_a_forest(crew, level, share, &members)?);
+    }
+    Ok((inside, verdicts))
+}
+
 /// Finds the pieces of this worker's communities.
-fn judge(crew: &mut Crew, level: &Level, received: Vec<Rows>) -> Result<Vec<(u32, Verdict)>> {
+fn judge(crew: &mut Crew, level: &Level, received: Vec<Rows>) -> Result<Verdicts> {
     let (mut places, mut starts) = (Numbering::default(), Vec::new());
     places.reset(received.iter().map(|rows| rows.members.len()).sum());
     for Rows { members, .. } in &received {
@@ -174,12 +238,7 @@ fn take_vacant(crew: &mut Crew, share: &Share, is_occupied: &mut [bool], count: 
 
 /// The verdicts on this worker's members of giants. A few links of each join up most of one, its *core*.
 /// An edge within that unites nothing new, so only the vertices outside it follow all their links.
-fn judge_in_a_forest(
-    crew: &mut Crew,
-    level: &Level,
-    share: &Share,
-    members: &[Member],
-) -> Result<Vec<(u32, Verdict)>> {
+fn judge_in_a_forest(crew: &mut Crew, level: &Level, share: &Share, members: &[Member]) -> Result<Verdicts> {
     let mut forest = Forest::new(share);
     let sample = |&Member { vertex, .. }| {
         let links = share.links(vertex);
@@ -221,7 +280,7 @@ fn inner_edges(
     rows: impl Iterator<Item = (u32, Range<usize>)>,
 ) -> Result<Vec<(u32, u32)>> {
     let mut pairs = Vec::new();
-    block::survey(crew, level, share, rows, Fetch::LABELS, |block, visit| {
+    block::survey(crew, level, None, share, rows, Fetch::LABELS, |block, visit| {
         pairs.extend(block.inner_links(visit, share).map(|(_, neighbour)| (visit.vertex, neighbour)));
     })?;
     Ok(pairs)

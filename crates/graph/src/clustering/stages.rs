@@ -4,6 +4,7 @@
 
 use anyhow::Result;
 
+use super::atlas::Atlas;
 use super::dealing::Packing;
 use super::ladder::Ladder;
 use super::level::{Audited, Fetch, Level, Role};
@@ -78,6 +79,7 @@ impl Step<'_, '_> {
                 let (table, level) =
                     (Level::open(self.crew, Role::Communities, self.depth() + 1, above)?, self.level()?);
                 grouping::inherit(self.crew, &level, self.memory.ladder.top(), &table, above)?;
+                self.crew.lap("handing the labels down");
                 Ok(Stage::Settle { is_inherited: true })
             }
             Stage::Connect => self.finish(),
@@ -132,13 +134,17 @@ impl Step<'_, '_> {
     fn begin(&mut self, is_top: bool) -> Result<Stage> {
         let (depth, share) = (self.depth(), self.memory.ladder.top());
         let level = Level::create(self.crew, Role::Communities, depth, self.shape())?;
+        self.crew.lap("making the table");
+        // A level whose moves have been undone has no blanks left.
+        let enters =
+            depth == 0 && self.state.caution == 0 && !self.is_earlier_level() && self.pace().is_large_graph();
         if depth > 0 && self.method == Method::Leiden {
             let labels = self.communities_below()?;
             level.relabel(self.crew, self.memory.ladder.top(), &labels)?;
         } else if self.is_earlier_level() {
             let labels = earlier::first_labels(self.crew, &share.owners)?;
             level.relabel(self.crew, share, &labels)?;
-        } else {
+        } else if !enters {
             level.separate(self.crew, share)?;
         }
         if self.is_earlier_level() {
@@ -152,7 +158,21 @@ impl Step<'_, '_> {
         let Outline { shape, edges, modularity, .. } = self.state.levels[depth];
         self.state.summary.modularity = modularity;
         self.say(format!("level {depth}: {} vertices and {edges} edges, dealt out", shape.vertices))?;
+        self.crew.lap("first labels");
+        if enters {
+            self.enter(level)?;
+        }
         Ok(if is_top { self.turn_back() } else { Stage::Settle { is_inherited: false } })
+    }
+
+    /// Makes the first sweep, and leaves the mover for the next stage.
+    fn enter(&mut self, mut level: Level) -> Result<()> {
+        // No vertex leaves a community in it.
+        (level.has_blanks, level.has_heavy_vertices) = (true, false);
+        let (pace, Memory { ladder, mover, .. }) = (self.pace(), &mut *self.memory);
+        mover.take_if(|(number, _)| *number != self.number + 1);
+        let new = || (self.number + 1, Mover::new(ladder.top(), pace, Start::LargeGraph));
+        mover.get_or_insert_with(new).1.enter(self.crew, &level, ladder.top(), self.is_resumed)
     }
 
     /// For each of this worker's vertices, which were cells on the level below, the lowest cell of the same community.
@@ -197,8 +217,7 @@ impl Step<'_, '_> {
         let mut is_whole = !self.is_resumed;
         let all = loop {
             let (_, mover) = self.memory.mover.as_mut().expect("it has been made");
-            let (has_settled, all) =
-                (mover.sweep(self.crew, &level, self.memory.ladder.top(), pace)?, mover.all);
+            let (has_settled, all) = (mover.sweep(self.crew, &level, self.memory.ladder.top())?, mover.all);
             (self.tell)(
                 self.crew,
                 self.state,
@@ -271,8 +290,11 @@ impl Step<'_, '_> {
         let (occupied, vertices) = (groups.occupied.clone(), census.count);
         let groups = Vec::from_iter(groups.entries.iter().map(|entry| entry.label));
         grouping::form(self.crew, &level, share, &mut audited.entries, &groups, (&occupied, census.before))?;
+        self.crew.lap("forming the groups");
+        let atlas = Atlas::gather(self.crew, &share.owners, outline.edges, &audited.entries)?;
         drop((audited, cells));
-        let contracted = contracting::contract(self.crew, &level, share, &groups)?;
+        let contracted = contracting::contract(self.crew, &level, atlas.as_ref(), share, &groups)?;
+        drop(atlas);
         let own = [contracted.inside, contracted.edges.count()];
         let [inside, edges] = self.crew.reduce(own, |one, other| [one[0] + other[0], one[1] + other[1]])?;
         let modularity = share.scale.reward(inside as f64) - communities.penalty;
@@ -293,8 +315,10 @@ impl Step<'_, '_> {
     /// Checks the totals of the present level, and returns its modularity.
     fn measure(&mut self, level: &Level) -> Result<f64> {
         let share = self.memory.ladder.top();
-        let penalty = level.audit(self.crew, share, Fetch::LABELS_AND_TOTALS)?.penalty;
-        let inside = contracting::weigh_inside(self.crew, level, share, |_, _| {})?;
+        let Audited { entries, penalty, .. } = level.audit(self.crew, share, Fetch::LABELS_AND_TOTALS)?;
+        let atlas = Atlas::gather(self.crew, &share.owners, self.state.levels[self.depth()].edges, &entries)?;
+        drop(entries);
+        let inside = contracting::weigh_inside(self.crew, level, atlas.as_ref(), share, |_, _| {})?;
         self.modularity(inside, penalty)
     }
 
@@ -312,6 +336,7 @@ impl Step<'_, '_> {
         let (share, shape, pace) = (self.memory.ladder.top(), self.shape(), self.pace());
         let table = Level::create(self.crew, Role::Cells, self.depth(), shape)?;
         refining::refine(self.crew, &table, share, &audited.entries, pace)?;
+        self.crew.lap("refining");
         let cells = table.audit(self.crew, share, Fetch::LABELS_AND_TOTALS)?;
         let census = Census::take(self.crew, &cells)?;
         let moves = shape.vertices - census.count;
@@ -378,8 +403,10 @@ impl Step<'_, '_> {
     /// Splits the communities into their pieces, settles the vertices that are then alone, and measures the result.
     fn connect(&mut self) -> Result<()> {
         let (level, seed, share) = (self.level()?, self.pace().seed, self.memory.ladder.top());
-        let Split { inside, communities, loners } = splitting::split(self.crew, &level, share)?;
+        let Split { inside, communities, loners } =
+            splitting::split(self.crew, &level, share, self.state.graph.edges)?;
         let (moves, joined) = connecting::settle_loners(self.crew, &level, share, loners, seed)?;
+        self.crew.lap("settling the loners");
         (self.tell)(self.crew, self.state, News::Final)?;
         let totals = level.read(self.crew, Fetch::TOTALS, communities.iter().copied())?;
         let penalty = totals.iter().map(|it| share.scale.penalty(it.total as u64)).sum();

@@ -222,8 +222,9 @@ impl Run {
         self.replace(client, FIRST_PART + part as u64, Some(holder), holder, Some(&share)).map(drop)
     }
 
-    pub(crate) fn report(&self, client: &mut Client, progress: &Progress) -> Result<()> {
-        self.replace(client, PROGRESS, None, FREE, Some(progress)).map(drop)
+    /// The update that tells the store of the progress.
+    pub(crate) fn report(&self, progress: &Progress) -> Result<Update> {
+        self.replacement(PROGRESS, None, FREE, Some(progress))
     }
 
     fn read<T: DeserializeOwned>(&self, client: &mut Client, id: u64) -> Result<(u64, Option<T>)> {
@@ -240,6 +241,16 @@ impl Run {
         token: u64,
         value: Option<&impl Serialize>,
     ) -> Result<bool> {
+        Ok(client.update(self.replacement(id, expected, token, value)?)? == Outcome::Committed)
+    }
+
+    fn replacement(
+        &self,
+        id: u64,
+        expected: Option<u64>,
+        token: u64,
+        value: Option<&impl Serialize>,
+    ) -> Result<Update> {
         let mut record =
             postcard::to_extend(&value, token.to_le_bytes().to_vec()).context("cannot encode")?;
         ensure!(record.len() <= self.table.record_bytes(), "the path of the graph or of --from is too long");
@@ -249,6 +260,6 @@ impl Run {
             update.require(id, self.token, Comparison::Equal, expected);
         }
         update.set_record(&self.table, id, &record);
-        Ok(client.update(update)? == Outcome::Committed)
+        Ok(update)
     }
 }

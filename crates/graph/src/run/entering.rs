@@ -12,7 +12,9 @@ use crate::clustering::state::{Stage, State};
 
 /// So a lost worker's share goes to several others.
 const PARTITIONS_PER_WORKER: usize = 8;
-/// A window has a byte for each of a worker's edges, so the largest exchange takes about four windows.
+/// So the largest exchange takes one window, and waits for the slowest worker once.
+const WINDOW_BYTES_PER_EDGE: usize = 4;
+/// Within these bounds a window has [`WINDOW_BYTES_PER_EDGE`] for each of a worker's edges.
 /// A larger one would make a long read, whose state the nodes would have to keep.
 const WINDOW_BYTES: RangeInclusive<usize> = (256 << 10)..=(2 << 20);
 /// In a large run both bounds rise, so that what one worker has for another is worth a read, and a step is worth its barrier.
@@ -163,7 +165,9 @@ impl Applicant<'_> {
         Charter {
             settings: self.settings,
             seed: seed.unwrap_or_else(|| fastrand::u32(..).into()),
-            window_bytes: (self.edges as usize / workers).clamp(least, most),
+            window_bytes: (self.edges as usize / workers)
+                .saturating_mul(WINDOW_BYTES_PER_EDGE)
+                .clamp(least, most),
         }
     }
 }
