@@ -58,9 +58,12 @@ fn check(graph: &str) {
     scene.write("graph", graph);
     scene.write("head", &lines[..1000].concat());
     scene.write("tail", &lines[1000..].concat());
-    for parts in
-        [&["graph --workers 1"][..], &["graph --workers 3"], &["head --workers 2", "tail --workers 2"]]
-    {
+    for parts in [
+        &["graph --workers 1"][..],
+        &["graph --workers 3"],
+        &["graph --workers 6"],
+        &["head --workers 2", "tail --workers 2"],
+    ] {
         let (modularity, output) = scene.run_parts(parts);
         assert_modularity(graph, &output, modularity);
         assert_connected(graph, &output);
@@ -103,15 +106,24 @@ fn lead_all_to(parts: &mut [Stepped; 3], stage: &str) -> [Held; 3] {
     })
 }
 
-/// The labels are replaced just before the last step. Two of the communities are too large for one worker.
 #[test]
 fn communities_of_any_size_that_have_fallen_into_many_pieces_are_split() {
+    split_pieces(1);
+}
+
+#[test]
+fn they_are_split_too_by_workers_that_are_too_many_to_pass_all_labels_round() {
+    split_pieces(2);
+}
+
+/// The labels are replaced just before the last step. Two of the communities are too large for one worker.
+fn split_pieces(workers: usize) {
     let (scene, graph) = (Scene::new(), hubs_and_leaves(|edge| [" 0", " 1", " 2", " 1"][edge % 4]));
     let mut parts = [0, 1, 2].map(|part| {
         let share = String::from_iter(graph.split_inclusive('\n').skip(part).step_by(3));
         scene.write(&format!("share{part}"), &share);
         scene.start_stepped(&format!(
-            "louvain share{part} --no-header --columns 1,2,3 --workers 1 --json --out out{part} \
+            "louvain share{part} --no-header --columns 1,2,3 --workers {workers} --json --out out{part} \
              --run test --parts 3 --part {part}"
         ))
     });

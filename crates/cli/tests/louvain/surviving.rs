@@ -8,7 +8,7 @@ use farline_graph::Report;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use super::stepping::{CONTRACTING, DEALING, MOVING, READING, send};
+use super::stepping::{CONTRACTING, DEALING, Held, MOVING, READING, send};
 use super::{Scene, assert_modularity, common, fail, succeed};
 
 const GENERATED: &str = "--vertices 9000 --edges 60000 --seed 5";
@@ -52,6 +52,32 @@ fn a_worker_is_killed_in_every_stage() {
         assert!(kills >= 12, "there were only {kills} stages");
         assert_eq!((scene.tables(), scene.sandbox.files().len()), (vec![], 4));
     }
+}
+
+/// That sweep fills the level's table. A vertex that entered twice, or never, would fail the check of the totals.
+#[test]
+fn workers_are_killed_in_the_first_sweep_of_a_large_graph() {
+    let scene = Scene::new();
+    let mut run =
+        scene.start_stepped("louvain --vertices 300000 --edges 8400000 --seed 5 --workers 3 --json");
+    let client = &mut common::connect(&scene.cluster);
+    for victim in 0..2 {
+        let is_dealt = |held: &Held| matches!(&held.report, Report::Line(it) if it.ends_with("dealt out"));
+        let held = std::iter::from_fn(|| run.next_report()).find(is_dealt).unwrap();
+        assert!(matches!(&held.report, Report::Line(it) if it.contains("level 0")));
+        // The first worker is held, so the sweep cannot end.
+        let table = client.open_table(&format!("{}/own/level-0-300000", run.group_name())).unwrap();
+        let label = table.field::<u32>("label").unwrap();
+        common::wait_until("some vertices have entered", || {
+            let records = client.read_range(&table, 0..table.record_count()).unwrap();
+            records.values(label).any(|it| it != 0)
+        });
+        let workers = common::children(&run.part);
+        let other = workers.into_iter().find(|&it| it != held.worker).unwrap();
+        send(if victim == 0 { other } else { held.worker }, Signal::KILL);
+    }
+    let found = modularity(run.set_free());
+    assert!(found > 0.68, "{found}, where the planted communities have 0.69");
 }
 
 #[test]
