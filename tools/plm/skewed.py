@@ -1,21 +1,22 @@
 #!/usr/bin/env python3
-"""Writes a graph whose degrees and communities follow power laws, by another method than `farline louvain --vertices`.
+"""Writes a graph with power laws of degrees and communities, by another method than `louvain --vertices`.
 
     pip install numpy pyarrow
     skewed.py GRAPH VERTICES EDGES SEED [EXPONENT [MIXING]]
 
 GRAPH.old is the same graph without a tenth of its edges, for timing `--from`.
 """
+
 import sys
 
 import numpy as np
-import pyarrow as pa
+import pyarrow as pa  # type: ignore[import-untyped]
 from pyarrow import csv
 
 if not 5 <= len(sys.argv) <= 7:
     sys.exit(__doc__)
 path, (vertices, edges, seed) = sys.argv[1], map(int, sys.argv[2:5])
-exponent, mixing = [*map(float, sys.argv[5:]), *[2.4, 0.33][len(sys.argv) - 5:]]
+exponent, mixing = [*map(float, sys.argv[5:]), *[2.4, 0.33][len(sys.argv) - 5 :]]
 random = np.random.default_rng(seed)
 
 sizes = np.minimum(200 * (1 + random.pareto(1.0, vertices)), vertices / 20).astype(np.int64)
@@ -36,6 +37,6 @@ names = random.permutation(vertices)
 one, other = names[stubs[first]], names[stubs[random.integers(low, high)]]
 pairs = np.sort((np.minimum(one, other) << 32 | np.maximum(one, other))[one != other])
 pairs = random.permutation(pairs[np.append(True, pairs[1:] != pairs[:-1])])[:edges]
-for name, kept in [(path, pairs), (f"{path}.old", pairs[len(pairs) // 10:])]:
+for name, kept in [(path, pairs), (f"{path}.old", pairs[len(pairs) // 10 :])]:
     table = pa.table({"from": kept >> 32, "to": kept & 0xFFFFFFFF})
     csv.write_csv(table, name, csv.WriteOptions(include_header=False, delimiter=" "))
