@@ -3,7 +3,8 @@
 //!
 //! From then until they do, each of its changes and their cut are on three machines, and whichever two machines crash, the
 //! rest have all that it takes to put the record together. All of that is read in the nodes' tables, images, logs, inboxes,
-//! partners' copies and tails. A node that has crashed is read as it was then, since its crash is one of the two.
+//! partners' copies and tails. A node that has crashed is read as it was then, since its crash is one of the two. If it had
+//! crashed before the update was sent, that excuses only the loss of all the record's other holders.
 
 use super::cuts::{BatchId, Made};
 use super::{Addition, image, replayed};
@@ -132,12 +133,14 @@ impl World {
         }
         let holders =
             self.machines(|host| self.has_record(host, oldest) && !self.is_made_up_for(host, oldest));
+        let living = self.machines(|host| self.has_record(host, oldest) && !self.had_crashed(host, oldest));
         let machines = Vec::from_iter(self.machines(|_| true));
         let pairs = machines
             .iter()
             .flat_map(|&one| machines.iter().filter(move |&&it| it > one).map(move |&it| [one, it]));
         for crashed in pairs.filter(|pair| failed.iter().all(|it| pair.contains(it))) {
-            let mut left = holders
+            let is_any_living = living.iter().any(|it| !crashed.contains(it));
+            let mut left = if is_any_living { &living } else { &holders }
                 .iter()
                 .chain(copies.iter().flat_map(|it| &it.whole))
                 .filter(|it| !crashed.contains(it));
@@ -202,10 +205,14 @@ impl World {
 
     /// Whether a node had crashed before the update was sent, and a map has opened without it since. The new holders must
     /// then have what it would have had (E6), so its crash is no longer one of the two.
-    fn is_made_up_for(&self, host: &Host, Addition { sent, served, .. }: Addition) -> bool {
+    fn is_made_up_for(&self, host: &Host, addition: Addition) -> bool {
         let leaves_it_out = |map: &Map| map.index_of(host.member.id).is_none_or(|it| !map.is_active(it));
+        self.had_crashed(host, addition)
+            && self.maps[addition.served..].iter().any(|(_, map)| leaves_it_out(map))
+    }
+
+    fn had_crashed(&self, host: &Host, Addition { sent, .. }: Addition) -> bool {
         self.dead_hosts.iter().any(|(died, it)| it.id == host.id && *died < sent)
-            && self.maps[served..].iter().any(|(_, map)| leaves_it_out(map))
     }
 
     fn is_posted(&self, host: &Host, batch: BatchId, addition: Addition) -> bool {

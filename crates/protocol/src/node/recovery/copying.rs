@@ -11,9 +11,9 @@ use super::carrying::{self, Carrier};
 use super::follower::{Follower, Followers};
 use super::in_place::InPlace;
 use super::install::install;
-use super::pace::Pace;
+use super::pace::{Haste, Pace, Schedule};
 use crate::Time;
-use crate::map::{Base, Losses, Position};
+use crate::map::{Base, COPIES, Losses, Position};
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::limits::LAGGING_CUTS_MAX;
 use crate::model::slot;
@@ -60,6 +60,7 @@ struct Run {
 pub struct Copier {
     run_slots: u64,
     pace: Pace,
+    schedule: Schedule,
     /// Of the last READ: whom it asked, when, and when its scout and its slots came.
     source: MemberIndex,
     sent_at: Time,
@@ -92,6 +93,7 @@ impl Copier {
         Copier {
             run_slots,
             pace: Pace::new(settings.copy_bytes),
+            schedule: Schedule::default(),
             source: MemberIndex(0),
             sent_at: Time::ZERO,
             scouted_at: Time::ZERO,
@@ -185,8 +187,15 @@ impl Copier {
                     self.last_cut.1 = shared.now;
                 }
                 let times = [self.scouted_at - self.sent_at, self.answered_at - self.scouted_at];
-                let is_beside_updates = shared.now < self.last_cut.1 + UPDATES_APART_MAX;
-                self.next_try = self.answered_at + self.pace.note(self.source, times, is_beside_updates);
+                let short =
+                    followers.iter().filter(|(it, _)| role.map.placement(**it).serving().len() < COPIES);
+                let left = short.flat_map(|(_, it)| it.uncopied(tables)).map(|(_, it)| it.end - it.start);
+                let haste = match self.schedule.is_behind(shared.now, left.sum()) {
+                    true => Haste::BehindSchedule,
+                    false if shared.now < self.last_cut.1 + UPDATES_APART_MAX => Haste::BesideUpdates,
+                    false => Haste::Alone,
+                };
+                self.next_try = self.answered_at + self.pace.note(self.source, times, haste);
                 let next = source_in_turn(role, shard, self.turn + 1);
                 self.turn += usize::from(self.pace.time_of(next) < self.pace.time_of(self.source));
                 self.waiting_since = None;

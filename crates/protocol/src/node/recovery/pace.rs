@@ -3,8 +3,11 @@
 //! A READ's time is its *trip*, which costs nobody else anything, and the *transfer* of its bytes, behind which other traffic
 //! waits. Only a long transfer is a reason to ask for less. A long trip is one to ask for more, or to ask another.
 //!
-//! While updates are being made, a copy keeps its transfers short and leaves the link idle for most of the time.
+//! While updates are being made, a copy keeps its transfers short and leaves the link idle for most of the time. But on a
+//! crowded machine every transfer seems long, and the slowest copy decides when a rebuild ends. So a rebuild gives way
+//! only while it keeps to its *schedule*.
 
+use crate::Time;
 use crate::model::ids::MemberIndex;
 use crate::timing::COPY_READ_TIME;
 use std::collections::BTreeMap;
@@ -20,6 +23,39 @@ const TRANSFERS_APART: u32 = 4;
 const UNFELT_TRIPS: u32 = 4;
 /// What a source is expected to take until it has been tried.
 const UNTRIED: Duration = Duration::from_millis(20);
+
+/// A node is to have copied its part of a rebuild in this time, which leaves room in a minute for all the rest,
+const REBUILD_TIME: Duration = Duration::from_secs(35);
+/// unless that would take more bytes a second than this.
+const SCHEDULED_RATE_MAX: f64 = 24e6;
+
+/// How far a node should have come with the shards that lack a replica.
+#[derive(Debug, Default)]
+pub struct Schedule {
+    /// When it was last given more to copy, and how much it had left then.
+    start: (Time, u64),
+    left_bytes: u64,
+}
+
+impl Schedule {
+    /// Whether it is behind, with so much left.
+    pub fn is_behind(&mut self, now: Time, left_bytes: u64) -> bool {
+        if left_bytes > std::mem::replace(&mut self.left_bytes, left_bytes) {
+            self.start = (now, left_bytes);
+        }
+        let (began, bytes) = self.start;
+        let rate = (bytes as f64 / REBUILD_TIME.as_secs_f64()).min(SCHEDULED_RATE_MAX);
+        left_bytes > 0 && ((bytes - left_bytes) as f64) < rate * (now - began).as_secs_f64()
+    }
+}
+
+/// How much of the link a copy may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Haste {
+    BesideUpdates,
+    Alone,
+    BehindSchedule,
+}
 
 #[derive(Debug)]
 pub struct Pace {
@@ -44,20 +80,15 @@ impl Pace {
     /// Keeps the transfers within what the failure detector allows for. Beyond the usual size they leave the link idle for
     /// half of the time.
     /// Returns how long the copy is to rest.
-    pub fn note(
-        &mut self,
-        source: MemberIndex,
-        [trip, transfer]: [Duration; 2],
-        is_beside_updates: bool,
-    ) -> Duration {
+    pub fn note(&mut self, source: MemberIndex, [trip, transfer]: [Duration; 2], haste: Haste) -> Duration {
         let usual = trip + transfer.mul_f64(self.usual_bytes as f64 / self.bytes as f64);
         self.times.insert(source, (3 * self.time_of(source) + usual) / 4);
         self.quickest_trip = self.quickest_trip.min(trip);
         let unfelt = UNFELT_TRIPS * self.quickest_trip;
-        let allowed = |bytes| match bytes > self.usual_bytes {
-            _ if is_beside_updates => unfelt.clamp(SHORT_TRANSFER, COPY_READ_TIME),
-            true => COPY_READ_TIME.min(trip),
-            false => COPY_READ_TIME,
+        let allowed = |bytes| match haste {
+            Haste::BesideUpdates => unfelt.clamp(SHORT_TRANSFER, COPY_READ_TIME),
+            Haste::Alone if bytes > self.usual_bytes => COPY_READ_TIME.min(trip),
+            Haste::Alone | Haste::BehindSchedule => COPY_READ_TIME,
         };
         if transfer > allowed(self.bytes) {
             self.bytes = (self.bytes / 2).max(self.usual_bytes / SHRINKING_MAX);
@@ -66,7 +97,7 @@ impl Pace {
         }
         // The next READ's trip leaves the link idle too. A very long transfer has met a pause, which says nothing of the link.
         let rest = ((TRANSFERS_APART - 1) * transfer).saturating_sub(trip).min(COPY_READ_TIME);
-        if is_beside_updates && transfer > unfelt { rest } else { Duration::ZERO }
+        if haste == Haste::BesideUpdates && transfer > unfelt { rest } else { Duration::ZERO }
     }
 
     /// How many times the usual size a READ has grown to.
@@ -92,7 +123,8 @@ mod tests {
             for _ in 0..8 {
                 let transfer = Duration::from_millis(pace.bytes >> 10) / kib_per_ms;
                 assert!(
-                    pace.note(MemberIndex(0), [Duration::from_millis(trip_ms), transfer], false).is_zero()
+                    pace.note(MemberIndex(0), [Duration::from_millis(trip_ms), transfer], Haste::Alone)
+                        .is_zero()
                 );
             }
             assert_eq!(pace.bytes >> 10, expected_kib, "{trip_ms} ms and {kib_per_ms} KiB/ms");
@@ -107,10 +139,29 @@ mod tests {
             let (mut pace, trip, mut percent) = (Pace::new(512 << 10), Duration::from_micros(trip_us), 0.0);
             for _ in 0..8 {
                 let transfer = Duration::from_millis(pace.bytes >> 10) / kib_per_ms;
-                let rest = pace.note(MemberIndex(0), [trip, transfer], true);
+                let rest = pace.note(MemberIndex(0), [trip, transfer], Haste::BesideUpdates);
                 percent = 100.0 * transfer.div_duration_f64(trip + transfer + rest);
             }
             assert_eq!((pace.bytes >> 10, percent.round() as u32), (expected_kib, expected_percent));
         }
+    }
+
+    #[test]
+    fn a_rebuild_whose_transfers_all_seem_long_still_keeps_to_its_schedule() {
+        let (mut pace, mut schedule) = (Pace::new(512 << 10), Schedule::default());
+        pace.note(MemberIndex(0), [Duration::from_millis(2); 2], Haste::BesideUpdates);
+        let (mut now, mut left_bytes, trip) = (Time::ZERO, 750_000_000_u64, Duration::from_millis(20));
+        while left_bytes > 0 {
+            let transfer = Duration::from_millis(8 + (pace.bytes >> 10) / 100);
+            left_bytes = left_bytes.saturating_sub(pace.bytes);
+            now += trip + transfer;
+            let haste = if schedule.is_behind(now, left_bytes) {
+                Haste::BehindSchedule
+            } else {
+                Haste::BesideUpdates
+            };
+            now += pace.note(MemberIndex(0), [trip, transfer], haste);
+        }
+        assert!((30..37).contains(&now.as_secs()), "{now:?}");
     }
 }
