@@ -207,6 +207,7 @@ void test_abilities(Bank *bank) {
     snapshots_and_pipelining(bank, update);
     transactions(bank, update);
     growth(bank, update);
+    OK(farline_sync(bank->client));
     a_forked_child_is_not_taken_for_its_parent(bank);
     farline_update_free(update);
 }

@@ -18,6 +18,10 @@ pub struct Ending {
 }
 
 impl Ending {
+    pub fn has_begun(&self) -> bool {
+        self.since.is_some()
+    }
+
     pub fn drive(&mut self, shared: &mut Shared, replica: &Replica, outbox: &mut Outbox) {
         // It may have given up its metadata by now, if the map has been cleared already.
         if self.since.is_some_and(|since| shared.is_due(since + STOP_LINGER)) {

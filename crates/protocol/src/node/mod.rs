@@ -135,6 +135,10 @@ impl Node {
 
     /// Takes what the configuration store holds, or `None` if it could not be reached.
     pub fn config_store_holds(&mut self, configuration: Option<Configuration>) {
+        // A node that starts may clear the map while this one lingers, which must not then found the next cluster.
+        if self.ending.has_begun() && configuration.as_ref().is_some_and(|it| it.map().is_none()) {
+            return;
+        }
         self.reconfig.config_store_holds(configuration);
     }
 
