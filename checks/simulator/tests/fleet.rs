@@ -14,6 +14,7 @@ const SMALL: MovesSetup = MovesSetup {
     budget: 100,
     starved: None,
     unreserved: false,
+    call: None,
     bounded: false,
     go_round: false,
     stewards: false,
@@ -50,6 +51,12 @@ fn bounded_moves_keep_half_the_rate_while_the_arbiter_learns_its_values() {
     let (bounded, plain) =
         (MovesSetup { bounded: true, ..SMALL }.measure(0, Detail::Quiet).unwrap(), moves(false));
     assert!(bounded.moves_per_second() > plain.moves_per_second() / 2.0, "{bounded}\n{plain}");
+}
+
+#[test]
+fn blocking_calls_wait_for_their_slowest_rows() {
+    let calls = MovesSetup { call: Some(SMALL.window), ..SMALL }.measure(0, Detail::Quiet).unwrap();
+    assert!((0.1..1.0).contains(&(calls.moves_per_second() / moves(false).moves_per_second())), "{calls}");
 }
 
 #[test]

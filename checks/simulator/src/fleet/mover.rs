@@ -7,7 +7,7 @@ use crate::stage::{Input, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Done, Failure, Fetched, Token};
 use farline_protocol::model::lines::Lines;
-use farline_protocol::model::update::Outcome;
+use farline_protocol::model::update::{Outcome, Step};
 use farline_verbs::{BackOff, Outbox};
 use hdrhistogram::Histogram;
 use std::time::Duration;
@@ -63,6 +63,14 @@ struct Visit {
     is_under_way: bool,
 }
 
+/// The visits of one blocking call. Their moves leave when all their reads have returned, and all of them end together.
+#[derive(Clone, Debug, Default)]
+struct Call {
+    unanswered: usize,
+    moves: Vec<(usize, Vec<Step>)>,
+    ended: Vec<usize>,
+}
+
 #[derive(Debug)]
 pub struct Mover {
     pub id: ProcessId,
@@ -74,6 +82,9 @@ pub struct Mover {
     pub next_visit: Time,
     /// Whether a read reserves the lock for its move.
     pub reserves: bool,
+    /// So many neighbouring tags make a call.
+    pub visits_per_call: usize,
+    calls: Vec<Call>,
     pub errand: Option<Errand>,
     /// Whether its waits count, and whether it is waiting for the configuration store.
     pub is_timed: bool,
@@ -100,6 +111,8 @@ impl Mover {
             interval: Duration::ZERO,
             next_visit: Time::ZERO,
             reserves: true,
+            visits_per_call: 1,
+            calls: Vec::new(),
             errand: None,
             is_timed: true,
             is_looking_up: false,
@@ -176,9 +189,28 @@ impl Mover {
         }
     }
 
-    fn end_visit(&mut self, tag: usize) {
-        self.visits[tag].is_under_way = false;
-        self.free_tags.push(tag);
+    /// Takes the end of a visit's read or move, and the `steps` of the move that follows, if any does.
+    fn count_off(&mut self, now: Time, tag: usize, steps: Option<Vec<Step>>) {
+        let number = tag / self.visits_per_call;
+        let call = &mut self.calls[number];
+        self.visits[tag].is_under_way = steps.is_some();
+        match steps {
+            Some(steps) => call.moves.push((tag, steps)),
+            None => call.ended.push(tag),
+        }
+        call.unanswered -= 1;
+        if call.unanswered > 0 {
+            return;
+        }
+        call.unanswered = call.moves.len();
+        if call.moves.is_empty() {
+            self.free_tags.append(&mut call.ended);
+        }
+        for (tag, steps) in std::mem::take(&mut call.moves) {
+            let token = self.token(tag);
+            self.visits[tag].began = now;
+            self.engine.update(token, now..now + TIMEOUT, &steps);
+        }
     }
 
     fn token(&mut self, tag: usize) -> Token {
@@ -191,6 +223,8 @@ impl Mover {
             self.visits.push(Visit::default());
             self.visits.len() - 1
         });
+        self.calls.resize(self.visits.len().div_ceil(self.visits_per_call), Call::default());
+        self.calls[tag / self.visits_per_call].unanswered += 1;
         let (token, now, dice) = (self.token(tag), stage.clock(self.id), &mut stage.dice);
         let ids: [u32; 7] =
             std::array::from_fn(
@@ -212,25 +246,22 @@ impl Mover {
         }
     }
 
-    /// Checks what a visit has read, and returns whether a move follows.
+    /// Checks what a visit has read, and returns the steps of the move that follows, if any does.
     fn go_on(
         &mut self,
-        now: Time,
         ledger: &mut Ledger,
         tag: usize,
         fetched: &Fetched,
-    ) -> Result<bool, Violation> {
+    ) -> Result<Option<Vec<Step>>, Violation> {
         let Visit { records, size, .. } = self.visits[tag];
         for (index, &(id, floor)) in records[..size].iter().enumerate() {
             ledger.check(id, fetched.words(index), fetched.snapshot().cut, floor)?;
         }
         let Some((sent, steps)) = ledger.propose(records[0].0, fetched.words(0), records[1].0) else {
-            return Ok(false);
+            return Ok(None);
         };
-        (self.visits[tag].sent, self.visits[tag].began) = (Some(sent), now);
-        let token = self.token(tag);
-        self.engine.update(token, now..now + TIMEOUT, &steps);
-        Ok(true)
+        self.visits[tag].sent = Some(sent);
+        Ok(Some(steps.to_vec()))
     }
 
     fn finish(
@@ -250,12 +281,9 @@ impl Mover {
             Done::Read(token, result) => {
                 let tag = token.tag as usize;
                 tally.read_waits += (now - self.visits[tag].began).as_micros() as u64;
-                match result {
-                    Ok(fetched) if self.go_on(now, ledger, tag, &fetched)? => return Ok(()),
-                    Ok(_) => {}
-                    Err(failure) => tally.fail(failure),
-                }
-                self.end_visit(tag);
+                let fetched = result.map_err(|failure| tally.fail(failure));
+                let steps = fetched.map_or(Ok(None), |fetched| self.go_on(ledger, tag, &fetched))?;
+                self.count_off(now, tag, steps);
                 return Ok(());
             }
             // Its outcome comes late.
@@ -280,7 +308,7 @@ impl Mover {
                 ledger.cancel(sent, false);
             }
         }
-        self.end_visit(tag);
+        self.count_off(now, tag, None);
         Ok(())
     }
 }

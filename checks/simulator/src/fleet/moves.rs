@@ -55,6 +55,9 @@ pub struct MovesSetup {
     /// A move's lock is not reserved beside its read.
     #[arg(long)]
     pub unreserved: bool,
+    /// The window is made of blocking calls of so many visits, which reserve no locks.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub call: Option<u32>,
     /// Each move also tests and changes bounded counters. The arbiter's own time is not simulated.
     #[arg(long)]
     pub bounded: bool,
@@ -121,7 +124,10 @@ impl MovesSetup {
         fleet.create(ballast.into_iter().chain([ledger::spec(records)]).collect(), vertices)?;
         fleet.ledger.iter_mut().for_each(|ledger| ledger.is_bounded = self.bounded);
         fleet.add_movers(usize::from(self.workers) * machines.count);
-        fleet.movers.values_mut().for_each(|mover| mover.reserves = !self.unreserved);
+        for mover in fleet.movers.values_mut() {
+            mover.reserves = !self.unreserved && self.call.is_none();
+            mover.visits_per_call = self.call.map_or(1, |call| call.div_ceil(scale) as usize);
+        }
         fleet.run_for(idle)?;
         self.starved.into_iter().for_each(|percent| fleet.starve_one(percent));
         fleet.set_window(window as usize, Duration::ZERO);
