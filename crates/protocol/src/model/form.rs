@@ -111,7 +111,7 @@ impl Form {
                 .filter(|it| matches!(it.1.action, Action::Plain(_)))
                 .map(|it| it.0)
                 .collect(),
-            load_bytes: load_bytes(steps),
+            load_bytes: load_bytes(steps.len(), places),
             is_a_race: is_a_race(steps),
             ..Form::default()
         };

@@ -48,12 +48,11 @@ impl BatchRoom {
     }
 }
 
-/// The *load* of an update: its steps, and the slots that they have each replica read and write. That is about
+/// The *load* of an update: its steps, and the slots of its `records`, which each replica reads and writes once. That is about
 /// three times what it takes in an inbox.
 #[inline]
-pub fn load_bytes(steps: &[Step]) -> usize {
-    let runs = steps.chunk_by(|one, next| one.place == next.place);
-    (1 + steps.len()) * size_of::<Step>() + runs.map(|run| 8 * run[0].place.slot_words()).sum::<usize>()
+pub fn load_bytes(steps: usize, records: &[Place]) -> usize {
+    (1 + steps) * size_of::<Step>() + records.iter().map(|place| 8 * place.slot_words()).sum::<usize>()
 }
 
 /// How an update ended.

@@ -22,7 +22,7 @@ const HALVINGS_MAX: u32 = 4;
 /// A writer is busy if it has over one part in so many of a full share ready. All the others together have next to nothing.
 const BUSY_ONE_IN: usize = 16 << HALVINGS_MAX;
 /// It counts as busy for so many cuts, and up to as many again.
-const BUSY_FOR_CUTS: u32 = 256;
+const BUSY_FOR_CUTS: u32 = 32;
 /// Of all the writers, one in so many always counts. That bounds what they send if all wake at once.
 const COUNTED_ONE_IN: usize = 8;
 
