@@ -99,7 +99,6 @@ impl Writer {
         let (view, wave) = (sender.view, self.locking.waves.next_number());
         let lifetime =
             (RESERVED_FOR_COMMITS * self.usual_commit.get()).clamp(RESERVED_FOR_MIN, RESERVED_FOR_MAX);
-        self.queues.hot.expire(now);
         let suits = |place: Place| {
             let is_closed = view.has_closed_shards && view.map().is_closed(place.shard());
             !is_closed && !self.queues.hot.has(place) && view.unusable(std::iter::once(place)).is_none()

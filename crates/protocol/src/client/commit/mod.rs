@@ -291,6 +291,7 @@ impl Writer {
 
     fn advance_updates(&mut self, shared: &mut Shared, sender: &mut Sender, lateness: &mut Lateness) {
         self.queues.end_rests(shared);
+        self.queues.hot.expire(shared.now);
         if self.is_admission_due() {
             self.admit(shared.now, sender);
         }
