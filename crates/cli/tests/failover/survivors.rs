@@ -106,6 +106,11 @@ fn a_member_that_has_just_come_back_is_enough_and_needs_no_room_for_a_second_cop
     let mut scene = Lost::from(3, Some(140 << 20));
     signal(scene.sleeper.pid, Signal::CONT);
     scene.settle();
+    // Those updates prove that it is back only if some were left when it stopped.
+    if !scene.map().makes_cuts() {
+        scene.submit();
+        scene.settle();
+    }
     scene.kill_the_other_two();
     (0..2).for_each(|_| _ = scene.cluster.add_node().unwrap());
     scene.check_with(3);
