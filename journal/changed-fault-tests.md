@@ -1,0 +1,44 @@
+# Are the fault tests as strict as they were?
+
+Between 66a5396a and b26e2f8c the engine, the locks, the cuts and the redo log all changed, and some tests changed with them.
+Issue 61 asks that every earlier fault test keeps its checks under the rules of small clusters and of `--wait-for-all`. So every
+changed or deleted line of a test, audit, model or kept script up to f4fb3a5a was read by somebody who had written none of it.
+The later ones had a quicker look. No test was newly ignored, and the 2 s and the 5 s are as they were.
+
+## Weaker, and restored
+
+Once a salvage began a history (P14), the judge of the disks lost two things without any test failing.
+
+- It forgot what had been durable, so it asked nothing between a salvage and the next receipt.
+- It counted each disk that the salvage had left out as one of the two that may be faulty. With three it asked for no recovery at all.
+
+Nothing noticed, because none of the 60 fixed seeds with disks has a salvage after a receipt. The judge now asks for both again, and
+`salvaged-disks.ron` makes them happen. The system passed: 12 runs of that script, the 60 fixed seeds, and the 29 seeds from
+30000000060 to 30000000700 that crash a spare, with 14 salvages among them. Without P5, 3 of the script's 12 runs fail, and without P7 all do.
+Without P8 or P14 none of the 12 does, so no rule is known that only the first of the two checks catches.
+
+## As strict, or stricter
+
+| Change | Why it is no weaker |
+|---|---|
+| The audit of the copies passes over refused entries (89b1b640). | It replays what a holder would apply. A refused entry could count as a copy before, and cannot now. Only epochs that go round use it. With `--bounded`, taking out any one of E1, E4, E6, E7, E8, D5 and C8 fails among the first nine lagging seeds. |
+| The judge finds the receipt and the cut with the shipped `Proof`. | It still compares them with its own record of the truth, and checks the disks' reach itself. Taking out P5, P6, P7 or P8 is still caught. |
+| The judge compares the records of the cut at which a salvage began. | It used to skip them. |
+| Three stories of `closing_early` let two replicas lag, and one of them names E13 for D8. | A lock is now two words, so one laggard proves nothing. Each still fails without its rule. |
+| The stories of acknowledgements listen, and do not poll. | They require the same batches, and one now fails without R5. A writer of a large cluster may listen only at its own node. |
+| Two stories of logs wait 100 ms, and one writes smaller pieces. | That only brings their situation about. Their checks are the same. |
+| A client from before a repair gets `WentBack`. | The error is narrower than `Connect`. |
+| The models let cuts overlap. | That is behind `OVERLAP`, and the earlier runs are all still listed. |
+| The tests of held writes, and of relying on the local node's polls, are deleted. | So are those mechanisms. The test of a frozen peer keeps its checks. |
+| The arbiter's stream has 1,000 new counters in a cut, for 5,000, and the pacer's round trip is 10 ms, for 5. | These are milder, but they test policies that have changed, and have no faults. |
+
+The tests of checkpoints, the witness, the known issues and the short walks now run with `--redo off`, which was the default when they
+were written. Their checks are the same, but they say nothing of today's default.
+
+## Tests that were wrong
+
+- Two kept scripts missed a step. In 2100002060 the worker now opens its link 0.2 s later, so the lag begins 0.3 s later and lasts as long.
+  In 22500000256 a step waited for the cut of a sequencer that had crashed, so it now waits 50 ms for the next map first.
+- A test of `survivors` took the end of some updates as proof that a paused member was back. Once in a run under load, the partners were killed
+  while the member still counted as lost, probably since all those updates had been acknowledged before the pause. It now sends more if the map makes no cuts.
+- A test expected a lane's panic on the thread `applier-0`, which is now the node's own.
