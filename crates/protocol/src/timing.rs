@@ -349,6 +349,8 @@ const fn fits_in_a_failover(further: &[Duration]) -> bool {
 const _: () = assert!(fits_in_a_failover(&[MINORITY_DELAY, REPLAY_ALLOWANCE]));
 // Among more machines there is no minority, but a client may have to go round to a node of the new map.
 const _: () = assert!(fits_in_a_failover(&[farline_verbs::PATH_CHANGE_MAX]));
+// Or the coordinator loses the configuration store during its last swap, and its rivals wait until it has noticed.
+const _: () = assert!(fits_in_a_failover(&[SILENCE_LIMIT]));
 // Or the monitors of a crowd are flooded.
 const _: () = assert!(fits_in_a_failover(&[FLOODED_SILENCE_MAX]));
 // Both witnesses of a map of two are gone. Another member becomes a monitor, has the next turn, and awaits objections.

@@ -172,7 +172,10 @@ impl Reconfiguration {
 
     pub(super) fn pursue_proposal(&mut self, shared: &mut Shared, replica: &Replica, outbox: &mut Outbox) {
         let (Some(proposal), Some(detector)) = (&mut self.proposal, &self.detector) else { return };
+        // A rival that overtook it now would only make the members go through the change twice.
+        let awaits_store = !self.store.is_out_of_reach(shared.now);
         if self.store.is_swapping {
+            self.is_proposing = awaits_store;
             return;
         }
         let stage = if replica.sealed > proposal.epoch {
@@ -191,7 +194,7 @@ impl Reconfiguration {
                 self.end_proposal();
             }
             Stage::Drawn(opened) if !is_salvage && !self.continuity.admit(&detector.map, &opened.map) => {
-                self.is_proposing = !self.store.is_out_of_reach(shared.now) && !self.continuity.is_broken();
+                self.is_proposing = awaits_store && !self.continuity.is_broken();
                 if !self.continuity.is_broken() && !std::mem::replace(&mut self.continuity.is_check_due, true)
                 {
                     self.store.next_poll = Time::ZERO;
@@ -205,11 +208,14 @@ impl Reconfiguration {
             }
             // The operator's next order ends it.
             Stage::Drawn(opened) if self.exceeds_order(&opened) => obstacle = Some(MORE_IS_AT_STAKE.into()),
-            // The swap succeeds only if no other proposal has been made since.
-            Stage::Drawn(opened) if self.store.can_swap(shared.now) => {
-                self.store.swap(shared, Configuration { opened: Some(opened), ..self.store.known.clone() });
+            Stage::Drawn(opened) => {
+                self.is_proposing = awaits_store;
+                // The swap succeeds only if no other proposal has been made since.
+                if self.store.can_swap(shared.now) {
+                    self.store
+                        .swap(shared, Configuration { opened: Some(opened), ..self.store.known.clone() });
+                }
             }
-            Stage::Drawn(_) => {}
         }
         set_obstacle(&mut self.obstacle, obstacle);
     }

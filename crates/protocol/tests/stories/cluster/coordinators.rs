@@ -46,6 +46,23 @@ fn a_map_that_was_drawn_before_another_proposal_is_not_recorded() {
 }
 
 #[test]
+fn a_coordinator_whose_last_swap_is_slow_is_overtaken_only_after_a_second() {
+    for (swap_ms, is_overtaken) in [(700, false), (2000, true)] {
+        let mut rig = Rig::new(6);
+        let table = rig.create(4);
+        rig.freeze(6);
+        rig.run_until(1000, |rig| rig.host(1).drawn_map().is_some());
+        let drawn = rig.host(1).drawn_map().expect("it has been drawn").epoch;
+        rig.cut_off_from_store = vec![1];
+        rig.run(swap_ms);
+        assert_eq!(rig.map().epoch > drawn, is_overtaken);
+        rig.cut_off_from_store.clear();
+        rig.add(table);
+        assert_eq!(rig.map().epoch > drawn, is_overtaken);
+    }
+}
+
+#[test]
 fn a_map_whose_coordinator_crashed_before_telling_anybody_is_found_in_the_store() {
     let mut rig = Rig::new(5);
     let table = rig.create(4);
