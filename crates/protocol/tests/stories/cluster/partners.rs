@@ -120,6 +120,18 @@ fn among_calm_members_nothing_is_copied_or_fetched() {
 }
 
 #[test]
+fn a_load_waits_for_its_late_post_and_makes_no_copy() {
+    let (mut rig, _, late) = start();
+    let table = rig.create(4 * RECORDS);
+    rig.hold(move |message| is_copy(message) || is_post_to(message, late));
+    rig.begin_adding(table, 0..table.record_count);
+    rig.run(2 * PROMPT_MS);
+    assert!(rig.is_holding() && !rig.wire.iter().any(is_copy) && !rig.client.has_done());
+    rig.release();
+    rig.await_commit();
+}
+
+#[test]
 fn a_cluster_that_waits_for_all_has_no_partners() {
     assert_eq!(Teams::of(Rig::with_many_shards(NODES).map()).partners(WRITER), None);
 }

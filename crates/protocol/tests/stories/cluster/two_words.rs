@@ -96,6 +96,20 @@ fn no_update_waits_for_any_one_replica_that_has_stopped() {
     }
 }
 
+/// Otherwise rivals would ask for different words, and each would keep one from the other.
+#[test]
+fn a_replica_that_was_late_is_asked_first_again_as_soon_as_it_has_answered() {
+    let mut record = Record::new();
+    let [one, _, last] = record.replicas[..] else { panic!("it has three replicas") };
+    record.story.rig.hold(move |it| it.is_swap() && it.to == one);
+    record.promptly(ADD, 1);
+    record.story.rig.release();
+    record.story.rig.run(PROMPT_MS);
+    record.story.rig.hold(move |it| it.is_swap() && it.to == last);
+    record.promptly(ADD, 1);
+    assert!(!record.story.rig.is_holding());
+}
+
 #[test]
 fn a_replica_that_has_crashed_does_not_end_the_session() {
     let mut record = Record::new();
