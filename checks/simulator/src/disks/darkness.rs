@@ -11,6 +11,7 @@ use crate::world::World;
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{CutNumber, MemberIndex};
 use farline_protocol::model::metadata::Metadata;
+use farline_protocol::model::receipt::Receipt;
 use farline_protocol::model::rescued::Rescued;
 use farline_protocol::model::table::Place;
 use farline_protocol::wire::layout;
@@ -85,7 +86,8 @@ impl World {
     fn note_comeback(&mut self, map: Arc<Map>, metadata: &Metadata) -> Result<(), Violation> {
         let (darkness, disks) =
             self.darkness.as_mut().zip(self.disks.as_mut()).expect("the power has been cut");
-        let Some(receipt) = metadata.receipt.as_ref().filter(|it| it.made_in().cluster == map.cluster) else {
+        let is_recovered = |it: &&Receipt| it.made_in().cluster == map.cluster && !it.foundings.is_empty();
+        let Some(receipt) = metadata.receipt.as_deref().filter(is_recovered) else {
             return match darkness.owed {
                 Some(owed) => {
                     Err(format!("an empty cluster has been founded, though cut {owed} was durable"))

@@ -100,10 +100,11 @@ impl Configuration {
     }
 
     /// P10: whether an operator has had the nodes begin again, so that a disk of this cluster need not come back.
+    /// A store that has gone back to a stop does not know the clusters since. Nor does one know any after an upgrade.
     pub(crate) fn begins_without(&self, cluster: u64) -> bool {
         self.map().is_none()
             && !self.awaits_redo_logs()
-            && (self.stopped.is_some()
+            && ((self.stopped.is_some() && self.given_up.is_empty())
                 || self.founding.is_some()
                 || self.given_up.iter().any(|it| it.cluster == cluster && !it.as_unused))
     }

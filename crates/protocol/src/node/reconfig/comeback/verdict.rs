@@ -185,6 +185,12 @@ impl<'a> Findings<'a> {
         let missing = self.missing(&[&receipt.roll][usize::from(self.is_map_current(receipt))..]);
         match (&living[..], &missing[..]) {
             _ if !Rule::P10.holds() => Ok(()),
+            // Either the store has gone back, or the logs are from before a time without any.
+            _ if self.stored.map().is_none() && self.stored.stopped.as_ref().is_some_and(|it| !it.is_in_log) => Err(
+                "the configuration store names a stop that knows nothing of these redo logs; if that stop came later, \
+                 empty their folders and start the nodes again"
+                    .into(),
+            ),
             ([], []) => {
                 self.stored.trouble().filter(|_| !self.stored.displaced.is_empty()).map_or(Ok(()), Err)
             }

@@ -4,6 +4,7 @@ use super::super::whole_records::crash_and_salvage;
 use super::*;
 use farline_protocol::client::ClientEngine;
 use farline_protocol::map::{Configuration, Map};
+use farline_protocol::model::stop::Bequest;
 use farline_protocol::redo::Label;
 use farline_protocol::wire::comeback::{Order, Phase, Prospect, Step};
 use farline_protocol::wire::layout::{CONTROL, control};
@@ -131,6 +132,7 @@ stories! {
     P10: the_roll_stands_for_a_map_that_the_store_has_lost,
     P10: it_never_goes_back_by_itself_while_a_member_lives,
     P10: a_node_keeps_its_log_out_of_a_cluster_that_knows_nothing_of_it,
+    P10: a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log,
     P11: the_disks_and_the_living_members_are_sealed_before_a_cut_is_chosen,
     P12: a_minority_of_the_disks_proves_nothing,
     P12: three_old_disks_take_it_behind_its_receipt_only_by_force,
@@ -178,6 +180,26 @@ fn the_roll_stands_for_a_map_that_the_store_has_lost() {
         std::mem::take(&mut story.disks).into_iter().map(|(node, disk)| (node + 10, disk)).collect();
     story.reboot(&[11, 12, 13, 14, 15]);
     story.await_comeback();
+    story.await_all_durable();
+}
+
+fn a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log() {
+    let mut story = Story::with_five();
+    let durable = story.update(1);
+    story.await_all_durable();
+    story.cut_power_of(&ALL);
+    let bequest = Bequest { checkpoint: Some("earlier".into()), nodes: 5, shards: None, is_in_log: false };
+    story.rig.configuration = Configuration {
+        stopped: Some(bequest),
+        is_for_restore: true,
+        ..story.rig.configuration.cleared(None)
+    };
+    story.rig.configuration.given_up[0].cluster ^= 1;
+    story.reboot(&ALL);
+    assert!(story.await_operator().reason.contains("names a stop"));
+    story.order(&[], Order::default());
+    assert!(story.await_comeback() >= durable);
+    story.update(1);
     story.await_all_durable();
 }
 
