@@ -54,3 +54,23 @@ before it is forwarded. So a turn's locks no longer linger. The wait of 20 ms ha
 
 A tester (a model) ran ten workers on three records, six of them with closures of 1 s. Each slow one took whole turns in vain, so a quick transaction waited for up to 4.9 s, where it had waited 1.1 s,
 and a fifth as many committed. A transaction whose last run took longer than a turn now asks for none.
+
+## One cut for a commit, and no tries that must lose
+
+Three later changes took a crowd past the aim.
+
+- [Acknowledgements are pushed](overlapping-cuts.md), so the next in the queue hears of its turn at once.
+- A draft that only forwards is put aside for up to 3 ms, and shares its cut with the combiner's batch. A commit in a turn then takes one cut.
+- A client whose last transaction waited for over twice as long as its turn lasted queues at once with its next one. Its two tries would have lost, and taken cuts from the holder.
+
+The last two were timed together, on five nodes and a quiet machine of 32 cores, in three runs of 3 s each.
+
+| Commits a second | One client | 256 clients | Share | Tries for each | Fewest and most of a client |
+| --- | --- | --- | --- | --: | --- |
+| With pushed acknowledgements | 975, 1,090, 1,115 | 506, 519, 566 | 48 to 52% | 3.0 | 6, 9 |
+| With all three | 929, 1,117, 1,094 | 741, 776, 731 | 67 to 80% | 2.1 | 9, 11 |
+
+On four cores that compilers shared, in the optimised test build, the share was **40 to 46% on five nodes, which misses the aim**, and 46 to 62% on twelve. There the 256 clients' own threads took nearly half of the store's time.
+No client had under two thirds of the most. Four clients made 537 a second on five nodes, which is still about half of one client's rate.
+
+On five nodes and on twelve, a holder was also paused or killed in its turn, at plain fields and at a bounded counter. Its rival waited for 0.80 s each time, and no addition was lost.

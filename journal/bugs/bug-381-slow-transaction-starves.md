@@ -10,4 +10,4 @@ Found by a tester who tried the faults that users of other stores have met.
 
 **Tests.** `crates/cli/tests/client/turns.rs`, and the stories in `crates/protocol/tests/stories/cluster/turns.rs`.
 
-**Cost.** Other writers of the records wait for up to 0.8 s in a turn. Four clients on one record make about half of one client's rate, where they made nine tenths.
+**Cost.** Other writers of the records wait for up to 0.8 s in a turn. When this was first built, four clients on one record made about half of one client's rate, where they had made nine tenths.

@@ -20,8 +20,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// In a large cluster, each request puts the next ones off by so long, and values gather meanwhile. The sequencer's machine is short
-/// of packets there.
-const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(125);
+/// of packets there (journal/looking-ahead.md).
+const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Lookup {

@@ -60,6 +60,19 @@ fn no_cut_is_made_while_one_that_changes_a_table_is_open() {
     assert_eq!(cuts_made(&mut story.rig, story.table), 0);
 }
 
+#[test]
+fn no_cut_is_made_while_the_first_of_an_epoch_is_open() {
+    let Story { mut rig, others, .. } = Story::new();
+    let (epoch, gone, late) = (rig.map().epoch, others[0], others[1]);
+    rig.hold(move |it| it.to == late && matches!(it.request(), Some(Request::Apply(it)) if it.epoch > epoch));
+    rig.freeze(gone);
+    rig.run_until(FAILOVER_MS, |rig| rig.is_holding());
+    rig.run(2 * PROMPT_MS);
+    let applied = rig.hosts[&rig.witnesses()[0]].node.metadata().expect("it is a member").cut;
+    assert!(rig.map().lagging_max() > 0);
+    assert_eq!(applied, rig.map().began.next());
+}
+
 /// The configuration store may have to keep the open cut, and has room for one.
 #[test]
 fn cuts_do_not_overlap_where_no_member_may_lag() {
