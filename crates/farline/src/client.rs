@@ -138,7 +138,7 @@ impl Client {
             lock_conflicts: engine.lock_conflicts,
             evictions: engine.evictions,
             late_writes_rejected: engine.late_writes_rejected,
-            wire_bytes: driver.endpoint.wire_bytes(),
+            wire_bytes: driver.endpoint.wire_bytes() + driver.pipes.bytes,
         }
     }
 

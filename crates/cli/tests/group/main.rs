@@ -3,6 +3,7 @@
 mod calls;
 #[path = "../common/mod.rs"]
 mod common;
+mod entrusted;
 mod faults;
 mod fence;
 mod job;

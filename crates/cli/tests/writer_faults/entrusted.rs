@@ -1,17 +1,20 @@
 //! Writers entrust their updates to the stewards in a node. Then that node, or a writer, is stopped or killed.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use farline::{
     Client, Comparison, Completion, Outcome, ROUTE_VARIABLE, STEWARD_VARIABLE, Schema, Table, Type, Update,
 };
-use farline_admin::local::LocalCluster;
+use farline_admin::local::{LocalCluster, Plan, Site};
+use farline_config::host_name;
 use farline_transport::Disorder;
+use farline_verbs::sizes::STEWARDS_MIN;
 use rustix::process::Signal;
 
 use crate::common::{
-    cluster, complete, connect, run_again, signal, this_test, wait_until, wait_until_stopped,
+    FARLINE, cluster, complete, connect, run_again, signal, this_test, wait_until, wait_until_stopped,
 };
 use crate::writer::{self, Writer};
 use crate::{LONG_PAUSE, SETTLING_LIMIT};
@@ -118,6 +121,23 @@ fn a_writer_learns_every_outcome_when_its_stewards_node_is_killed_or_frozen() {
         round(&mut client, &table, |_| {});
         assert_eq!(counts(&mut client, &table), [rounds + 3; WINDOW as usize], "{fault:?}");
     }
+}
+
+#[test]
+fn a_writer_beside_a_node_of_a_large_enough_cluster_uses_its_steward_unasked() {
+    let (folder, plan) = (tempfile::tempdir().unwrap(), Plan { nodes: STEWARDS_MIN, ..Plan::default() });
+    let site = |number| Site { machine: (number == 0).then(host_name), ..Site::default() };
+    let cluster =
+        LocalCluster::start_at(Path::new(FARLINE), &folder.path().join("cluster"), plan, site).unwrap();
+    let mut client = connect(&cluster);
+    let (table, mut rounds) = (create(&mut client, "counts"), 0);
+    wait_until("the steward makes the updates", || {
+        round(&mut client, &table, |_| {});
+        rounds += 1;
+        wakings(&cluster)[0] >= 200
+    });
+    round(&mut client, &table, |_| signal(cluster.pids()[0], Signal::KILL));
+    assert_eq!(counts(&mut client, &table), [rounds + 1; WINDOW as usize]);
 }
 
 /// So many rounds are enough for a steward to have joined.

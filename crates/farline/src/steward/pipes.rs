@@ -29,6 +29,8 @@ pub(crate) struct Pipes {
     secret: Option<Secret>,
     /// For each duty.
     slots: [Slot; 2],
+    /// What the messages both ways have come to.
+    pub bytes: u64,
 }
 
 /// The node whose relay a client uses.
@@ -55,7 +57,11 @@ impl Pipes {
             }
         };
         let leaves = [reads, if watches_commits { Leave::None } else { updates }];
-        Ok(Pipes { secret: Some(secret), slots: leaves.map(|leave| Slot { leave, ..Slot::default() }) })
+        Ok(Pipes {
+            secret: Some(secret),
+            slots: leaves.map(|leave| Slot { leave, ..Slot::default() }),
+            bytes: 0,
+        })
     }
 
     /// Tells the engine what it may entrust in its next turn, and opens the pipes that it has wanted.
@@ -92,7 +98,10 @@ impl Pipes {
 
     pub fn send(&mut self, engine: &mut ClientEngine) {
         for (slot, duty) in self.slots.iter_mut().zip(Duty::ALL) {
-            slot.pipe.iter_mut().for_each(|pipe| _ = pipe.send(&mut engine.pipe(duty).mail));
+            if let Some(pipe) = &mut slot.pipe {
+                self.bytes += 8 * engine.pipe(duty).mail.words() as u64;
+                pipe.send(&mut engine.pipe(duty).mail);
+            }
         }
     }
 
@@ -108,7 +117,10 @@ impl Pipes {
                 let received = pipe.receive(|arrival| {
                     match arrival {
                         Arrival::Proof => engine.on_pipe_opened(duty),
-                        Arrival::Message(message) => engine.on_steward_message(message),
+                        Arrival::Message(message) => {
+                            self.bytes += 8 * message.len() as u64;
+                            engine.on_steward_message(message)
+                        }
                     }
                     has_heard = true;
                     Ok(())

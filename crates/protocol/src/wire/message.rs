@@ -225,8 +225,8 @@ pub enum Request {
 impl From<Call> for Request {
     fn from(call: Call) -> Request {
         match call {
-            Call::Join { held, previous, forget } => {
-                Request::CommandHolding(Command::Join { cluster: held.0, previous, forget }, held)
+            Call::Join { held, previous, forget, wants_turn } => {
+                Request::CommandHolding(Command::Join { cluster: held.0, previous, forget, wants_turn }, held)
             }
             Call::Describe { held } => Request::CommandHolding(Command::Describe, held),
             Call::Clock(cluster, epoch) => Request::Clock(cluster, epoch),
@@ -298,6 +298,8 @@ pub enum Command {
         previous: Option<Incarnation>,
         /// The one before that, whose departure it has learnt.
         forget: Option<Incarnation>,
+        /// Whether it has updates to try again, for which the next drop of a table should wait.
+        wants_turn: bool,
     },
     /// Take this attempt at a stop one step further.
     Stop(JobId, StopStep),

@@ -11,8 +11,15 @@ pub const CALLS_PER_BUNDLE: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Call {
-    Join { held: (u64, ((History, Epoch), u64)), previous: Option<Incarnation>, forget: Option<Incarnation> },
-    Describe { held: (u64, ((History, Epoch), u64)) },
+    Join {
+        held: (u64, ((History, Epoch), u64)),
+        previous: Option<Incarnation>,
+        forget: Option<Incarnation>,
+        wants_turn: bool,
+    },
+    Describe {
+        held: (u64, ((History, Epoch), u64)),
+    },
     Clock(u64, Epoch),
     ClockOf(NodeId),
 }

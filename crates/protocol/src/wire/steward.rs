@@ -213,6 +213,11 @@ impl Mail {
         self.words.is_empty()
     }
 
+    /// How long its messages are together.
+    pub fn words(&self) -> usize {
+        self.words.len()
+    }
+
     /// Moves its messages to the end of `stream`.
     pub fn move_to(&mut self, stream: &mut Vec<u64>) {
         if stream.is_empty() {

@@ -81,6 +81,7 @@ pub struct Writer {
     session: Option<Session>,
     /// Whether it wants a session even with no updates.
     pub keeps_session: bool,
+    is_stewards: bool,
     /// The latest incarnation, and the one before it.
     incarnations: [Option<Incarnation>; 2],
     /// The epoch in which it last joined.

@@ -12,7 +12,10 @@ impl Writer {
         self.session.map(|session| session.incarnation)
     }
 
+    /// It is the writer of a steward with so many workers.
     pub fn stand_for(&mut self, workers: usize) {
+        self.is_stewards = true;
+        self.reservations.gather();
         self.window.stand_for(workers);
     }
 

@@ -49,7 +49,9 @@ impl Writer {
             let [previous, forget] = self.incarnations;
             let serial = shared.serials.take(purpose::JOIN);
             self.joining = Some((serial, shared.now, view.metadata.clone()));
-            let call = Call::Join { held: view.metadata.metadata_version(), previous, forget };
+            // A steward hands its updates back, and a worker that joins ahead may get none.
+            let wants_turn = previous.is_some() && !self.is_idle() && !self.is_stewards;
+            let call = Call::Join { held: view.metadata.metadata_version(), previous, forget, wants_turn };
             shared.call(view, outbox, view.map().sequencer(), tags::tag(purpose::JOIN, serial, 0), call);
             let waited = shared.now - *self.joining_since.get_or_insert(shared.now);
             self.next_join = shared.now + retry_interval(waited, CLIENT_RETRY_INTERVAL);

@@ -103,7 +103,6 @@ impl Updates {
 
     /// `tail` has the place and the lines of each lock.
     pub fn reserve(&mut self, engine: &mut ClientEngine, tail: &[u64]) {
-        engine.writer.reservations.gather();
         let pairs = tail.as_chunks::<2>().0.as_chunks::<2>().0;
         let view = engine.view.as_ref().filter(|_| self.offer.is_some());
         if view.is_some_and(|view| checks::take_places(view, pairs.iter().map(|it| it[0]), &mut self.places))

@@ -403,7 +403,10 @@ fn the_lock_of_an_evicted_writer_stands_until_its_primary_has_caught_up() {
     story.await_commit_of(first);
     let (cluster, previous) = (story.rig.map().cluster, Some(Incarnation(1)));
     let sequencer = story.rig.witnesses()[0];
-    story.rig.send_stray(sequencer, Request::Command(Command::Join { cluster, previous, forget: None }));
+    story.rig.send_stray(
+        sequencer,
+        Request::Command(Command::Join { cluster, previous, forget: None, wants_turn: true }),
+    );
     story.rig.run(PROMPT_MS);
     // The third replica's word would come with a newer copy.
     let third = holders(&story.rig, story.table, story.id)[2];
@@ -477,7 +480,8 @@ fn a_new_replica_that_lags_copies_no_slot_from_its_future() {
 
 fn a_writer_has_joined_and_a_state_is_pinned_only_on_every_member() {
     let mut story = Story::under_one_map();
-    let join = Command::Join { cluster: story.rig.map().cluster, previous: None, forget: None };
+    let join =
+        Command::Join { cluster: story.rig.map().cluster, previous: None, forget: None, wants_turn: false };
     for command in [join, Command::Pin(Pin::ALL)] {
         story.let_the_primary_lag();
         story.rig.begin_asking(None, &Request::Command(command));

@@ -116,7 +116,8 @@ fn a_read_goes_round_a_dead_member_before_the_map_has_changed() {
 #[test]
 fn a_writer_is_not_told_that_it_has_joined_before_every_member_has_its_key() {
     let mut story = one_lags();
-    let join = Command::Join { cluster: story.rig.map().cluster, previous: None, forget: None };
+    let join =
+        Command::Join { cluster: story.rig.map().cluster, previous: None, forget: None, wants_turn: false };
     story.rig.begin_asking(None, &Request::Command(join));
     assert!(!is_done_within(&mut story.rig, 100));
     story.wake();

@@ -168,7 +168,7 @@ fn a_client_makes_its_own_calls_if_those_of_its_node_fail() {
 fn the_joins_of_one_machine_travel_together() {
     let (mut rig, _) = with_a_client_beside_a_node();
     let (map, held) = (rig.map().clone(), rig.describe().metadata_version());
-    let call = Call::Join { held, previous: None, forget: None };
+    let call = Call::Join { held, previous: None, forget: None, wants_turn: false };
     rig.delivered.clear();
     (0..8).for_each(|_| {
         rig.send_stray(9, Request::PassOn { map: (map.cluster, map.epoch), to: map.sequencer(), call })
@@ -239,7 +239,7 @@ fn all_writers_that_wait_join_in_one_cut() {
     let mut rig = Rig::new(3);
     let table = rig.create(4);
     rig.add(table);
-    let join = Command::Join { cluster: rig.map().cluster, previous: None, forget: None };
+    let join = Command::Join { cluster: rig.map().cluster, previous: None, forget: None, wants_turn: false };
     (0..600).for_each(|_| rig.send_stray(1, Request::Command(join.clone())));
     rig.run(20);
     assert!(

@@ -374,7 +374,7 @@ fn a_partner_does_not_give_a_copy_that_is_torn() {
 /// Another process joins in its place.
 fn succeed_the_writer(rig: &mut Rig) {
     let (sequencer, cluster) = (rig.witnesses()[0], rig.map().cluster);
-    let join = Command::Join { cluster, previous: Some(Incarnation(1)), forget: None };
+    let join = Command::Join { cluster, previous: Some(Incarnation(1)), forget: None, wants_turn: true };
     rig.send_stray(sequencer, Request::Command(join));
     rig.run(PROMPT_MS);
     assert_eq!(rig.activity(sequencer).totals.evictions.iter().sum::<u64>(), 1);

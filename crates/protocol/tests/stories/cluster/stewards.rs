@@ -5,6 +5,7 @@ use super::*;
 use farline_protocol::client::steward::{Steward, WorkerId};
 use farline_protocol::client::{Done, Leave, Token};
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
+use farline_protocol::wire::message::Command;
 use farline_protocol::wire::steward::{Duty, Mail, message_words};
 
 stories! {
@@ -208,6 +209,21 @@ fn the_update_of_a_worker_that_runs_may_take_over_2_s() {
     machine.run(2500);
     machine.assert_happens_once();
     assert_eq!(machine.rig.client.counters().evictions, 0);
+}
+
+/// The first drop evicts the steward, which joins again for an update that the worker then makes itself.
+#[test]
+fn a_drop_does_not_wait_for_a_steward_that_has_no_updates() {
+    let mut machine = Machine::new(Duty::Updates);
+    for name in ["first", "second"] {
+        let (table, began) = (machine.rig.create(1).table, machine.rig.now());
+        machine.rig.command(Command::Drop(table));
+        assert!((machine.rig.now() - began).as_millis() < 200, "{name}");
+        machine.run(900);
+        machine.rig.begin_adding(machine.table, 0..4);
+        machine.run(100);
+        machine.rig.await_commit();
+    }
 }
 
 fn assert_never_appears(stop_ms: u64, is_hidden: bool) {

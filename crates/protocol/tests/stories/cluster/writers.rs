@@ -134,7 +134,7 @@ fn an_update_that_keeps_changing_one_word_takes_time_in_proportion_to_its_steps(
 fn the_inboxes_do_not_keep_the_pages_of_a_large_batch_when_there_are_many_writers() {
     let mut rig = Rig::new(3);
     let table = rig.create(25_000);
-    let join = Command::Join { cluster: rig.map().cluster, previous: None, forget: None };
+    let join = Command::Join { cluster: rig.map().cluster, previous: None, forget: None, wants_turn: false };
     rig.begin_adding(table, [0]);
     rig.await_commit();
     (0..200).for_each(|_| rig.send_stray(1, Request::Command(join.clone())));

@@ -229,8 +229,8 @@ impl Commands {
                 let is_final = evict(shared, draft, sessions, Some(session));
                 return Ok(is_final.then_some(Owed::Recalled(session)));
             }
-            Command::Join { previous, forget, .. } => {
-                return self.join(shared, draft, sessions, previous, forget);
+            Command::Join { previous, forget, wants_turn, .. } => {
+                return self.join(shared, draft, sessions, previous, forget, wants_turn);
             }
         }
         Ok(Some(Owed::ClientMetadata))
@@ -258,6 +258,7 @@ impl Commands {
         sessions: &mut Sessions,
         previous: Option<Incarnation>,
         forget: Option<Incarnation>,
+        wants_turn: bool,
     ) -> Result<Option<Owed>, Box<Response>> {
         // A writer that joins before a table goes would only be evicted again.
         if !evict(shared, draft, sessions, previous) || self.drops.is_clearing() {
@@ -266,7 +267,8 @@ impl Commands {
         if draft.metadata.stop.is_some() {
             return Ok(Some(Owed::Account(previous)));
         }
-        let session = sessions.join(shared.now, draft, previous, forget).map_err(Response::NotNow)?;
+        let session =
+            sessions.join(shared.now, draft, previous, forget, wants_turn).map_err(Response::NotNow)?;
         Ok(Some(Owed::WriterId { session, previous }))
     }
 }

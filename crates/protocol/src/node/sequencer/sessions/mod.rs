@@ -268,6 +268,7 @@ impl Sessions {
         draft: &mut Draft,
         previous: Option<Incarnation>,
         forget: Option<Incarnation>,
+        wants_turn: bool,
     ) -> Result<Session, String> {
         let writer_id = self.free_ids.first().copied().unwrap_or(WriterId(self.writers.len() as u16 + 1));
         if writer_id.index() == WRITERS_MAX {
@@ -285,6 +286,7 @@ impl Sessions {
         self.free_ids.remove(&writer_id);
         let last = previous.and_then(|previous| draft.metadata.departed.last_batch(previous));
         let mut watched = Watched::new(now, self.running, incarnation, previous);
+        watched.wants_turn = wants_turn;
         watched.may_be_far = last == Some(BatchNumber(0));
         self.writers.insert(writer_id, watched);
         Ok(Session { writer_id, incarnation })

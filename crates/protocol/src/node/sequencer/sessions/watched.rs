@@ -15,7 +15,8 @@ pub struct Watched {
     pub incarnation: Incarnation,
     /// The incarnation before, until the writer shows that it has been told what became of that.
     pub(super) previous: Option<Incarnation>,
-    has_rejoined: bool,
+    /// Whether it has joined again with updates to make.
+    pub(super) wants_turn: bool,
     /// Whether its last session ended before it had a batch in a cut.
     pub(super) may_be_far: bool,
     /// Whether the arbiter has decided any of its updates.
@@ -53,7 +54,7 @@ impl Watched {
         Watched {
             incarnation,
             previous,
-            has_rejoined: previous.is_some(),
+            wants_turn: false,
             may_be_far: false,
             has_guarded: false,
             docket: Docket::default(),
@@ -86,7 +87,7 @@ impl Watched {
     }
 
     pub(super) fn waits_for_its_turn(&self) -> bool {
-        self.has_rejoined
+        self.wants_turn
             && !self.has_guarded
             && !self.has_outcomes
             && [self.statistics.committed, self.statistics.refused] == [0; 2]
