@@ -42,3 +42,25 @@ pub fn cluster_load_bytes(members: usize) -> usize {
 pub fn share_bytes(members: usize, writers: usize) -> usize {
     cluster_load_bytes(members) / writers.clamp(1, WRITERS_MAX)
 }
+
+/// A steward also has the shares of its `workers`, which count among the `sharers` for a while whenever they have made updates
+/// themselves. But it needs no more than its machine's part, which the `halvings` shrink as they do a share.
+pub fn stewards_share_bytes(members: usize, sharers: usize, halvings: u32, workers: usize) -> usize {
+    let share = share_bytes(members, sharers);
+    (workers * share).min(LOAD_PER_MEMBER_BYTES.checked_shr(halvings).unwrap_or(0)).max(share)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_steward_has_about_its_machines_part_however_many_workers_count_as_busy() {
+        for (busy, halvings) in [64, 72, 130, 300, 576].into_iter().flat_map(|busy| [(busy, 0), (busy, 3)]) {
+            let part = LOAD_PER_MEMBER_BYTES >> halvings;
+            let share = stewards_share_bytes(64, busy << halvings, halvings, 8);
+            assert!((part / 8 * 7..=part).contains(&share), "{busy} {halvings}");
+            assert_eq!(stewards_share_bytes(64, busy, 0, 1), share_bytes(64, busy));
+        }
+    }
+}

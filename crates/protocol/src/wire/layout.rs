@@ -150,8 +150,7 @@ pub mod control {
     const HORIZONS: u64 = 24;
     /// On the sequencer: its clock, in milliseconds.
     pub const CLOCK: u64 = 40;
-    /// On the sequencer, in the next word: how many writers have a session, and in the lower half among how many the
-    /// room is shared.
+    /// On the sequencer, in the next word: how the cluster's load is shared. See [`writers_word`].
     pub const WRITERS: u64 = CLOCK + 8;
     const LASTING_HORIZON: u64 = WRITERS + 8;
     /// On the sequencer, if the nodes keep a redo log: the last cut that is known to be durable, or zero. It begins the
@@ -170,6 +169,16 @@ pub mod control {
     /// What the word at [`READABLE_UNTIL`] says: a moment by the sequencer's clock, or that there is no writer.
     pub fn readable_until(word: u64) -> Option<Time> {
         (word > 0).then(|| Time::from_millis(word))
+    }
+
+    /// So many `writers` have a session. The load is shared as among so many `sharers`, which allows for so many `halvings`.
+    pub fn writers_word(writers: usize, sharers: usize, halvings: u32) -> u64 {
+        (writers as u64) << 32 | u64::from(halvings) << 24 | sharers as u64
+    }
+
+    /// The reverse.
+    pub fn writers_in(word: u64) -> (usize, usize, u32) {
+        ((word >> 32) as usize, word as usize % (1 << 24), u32::from((word >> 24) as u8))
     }
 
     /// The moment that is published once the true one has passed. A reader needs no clock to understand that.

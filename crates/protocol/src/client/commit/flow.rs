@@ -17,7 +17,7 @@ use super::window::Portion;
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::PREFETCH_AHEAD;
-use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
+use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::table::Place;
 use crate::wire::forwarding::Errand;
 use crate::wire::layout::Row;
@@ -118,7 +118,7 @@ impl Writer {
         let pulse = &self.acknowledgements.pulse;
         let [writers, sharers] = [pulse.writers, pulse.sharers]
             .map(|count| if count > 0 { count } else { sender.session.writer_id.index() });
-        self.window.share_bytes = share_bytes(map.active().count(), sharers);
+        self.window.share_out(map.active().count(), sharers, pulse.halvings);
         let has_any = !queues.waiting.is_empty();
         // A large cluster sets its slow members aside, and its combiner has too many machines to call to be a short cut.
         let all_are_hot = !sender.view.is_large

@@ -8,6 +8,7 @@ use super::policy::LONG_QUEUE;
 use crate::Time;
 use crate::timing::{DETOUR_AFTER, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, PATIENCE};
 use crate::wire::heartbeat::Heartbeat;
+use crate::wire::layout::control;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub struct Pulse {
     pub writers: usize,
     /// Among how many the cluster's room is shared. That is more than the writers while cuts take long.
     pub sharers: usize,
+    /// How often that has halved the shares.
+    pub halvings: u32,
     /// How long the last response took, if that came by the detour.
     pub detour_trip: Option<Duration>,
     /// The latest that it has seen of the sequencer's clock.
@@ -47,6 +50,7 @@ impl Pulse {
             next: now + HEARTBEAT_INTERVAL,
             writers: self.writers,
             sharers: self.sharers,
+            halvings: self.halvings,
             detour_trip: self.detour_trip,
             ..Pulse::default()
         }
@@ -112,7 +116,7 @@ impl Pulse {
         if Time::from_millis(clock_ms) > self.reading {
             (self.reading, self.read_by) = (Time::from_millis(clock_ms), None);
         }
-        (self.writers, self.sharers) = ((writers >> 32) as usize, writers as u32 as usize);
+        (self.writers, self.sharers, self.halvings) = control::writers_in(writers);
         // One of the two has stood still, so the last line may have been too old.
         if !self.last.reading.is_zero() && self.reading > self.last.reading + PATIENCE {
             self.next = now;

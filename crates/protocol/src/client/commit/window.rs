@@ -12,6 +12,7 @@ use super::policy::{
 };
 use crate::Time;
 use crate::model::form::Form;
+use crate::model::limits::stewards_share_bytes;
 use crate::model::update::BatchRoom;
 
 #[derive(Debug)]
@@ -40,6 +41,10 @@ impl Window {
     pub fn stand_for(&mut self, workers: usize) {
         let more = workers.min(WINDOWS_POOLED_MAX).saturating_sub(self.workers);
         (self.bytes, self.workers) = (self.bytes + more * FIRST_WINDOW_BYTES, self.workers + more);
+    }
+
+    pub fn share_out(&mut self, members: usize, sharers: usize, halvings: u32) {
+        self.share_bytes = stewards_share_bytes(members, sharers, halvings, self.workers);
     }
 
     /// A batch takes no more than this, unless it has a single update.

@@ -214,7 +214,7 @@ impl Sequencer {
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
         self.publish(control::CLOCK, shared.now.as_millis() as u64);
-        self.publish(control::WRITERS, (self.sessions.count() as u64) << 32 | self.sessions.sharers() as u64);
+        self.publish(control::WRITERS, self.sessions.writers_word());
         if !applier.is_applying() {
             shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
         }

@@ -94,8 +94,9 @@ impl Sessions {
     }
 
     /// How many writers they are told that there are.
-    pub fn sharers(&self) -> usize {
-        self.room.sharers(self.writers.len())
+    pub fn writers_word(&self) -> u64 {
+        let writers = self.writers.len();
+        crate::wire::layout::control::writers_word(writers, self.room.sharers(writers), self.room.halvings)
     }
 
     /// The members at which the writers listen for which a cut has news.

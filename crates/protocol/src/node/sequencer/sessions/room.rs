@@ -72,7 +72,7 @@ pub struct Room {
     /// Only the ids that leave this remainder by this divisor go in this cut.
     remainder: usize,
     divisor: usize,
-    halvings: u32,
+    pub halvings: u32,
     /// The writers that have been busy since a cut was last quick with full shares.
     busy: BTreeSet<WriterId>,
     /// Those that have been in the last so many cuts, and how many had been in the stretch before.
