@@ -189,7 +189,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         config_client: ConfigClient::start(cluster.clone(), continuity, waker)?,
         cluster,
         prefaulter: Prefaulter::start()?,
-        packets: if address.ip().is_loopback() { PacketCounter::default() } else { PacketCounter::start()? },
+        packets: PacketCounter::start(address.ip())?,
         checkpoint_store,
         redo_log,
         endpoint,

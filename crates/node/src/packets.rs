@@ -43,10 +43,15 @@ type Look = HashMap<u64, Counts>;
 pub struct PacketCounter(Arc<Mutex<Packets>>);
 
 impl PacketCounter {
-    pub fn start() -> io::Result<PacketCounter> {
+    /// For a node at this `address`. On loopback it counts nothing.
+    pub fn start(address: IpAddr) -> io::Result<PacketCounter> {
         let counter = PacketCounter::default();
+        if address.is_loopback() {
+            return Ok(counter);
+        }
+        let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
         let packets = Arc::downgrade(&counter.0);
-        std::thread::Builder::new().name("packets".into()).spawn(move || count(&packets))?;
+        std::thread::Builder::new().name("packets".into()).spawn(move || count(family, &packets))?;
         Ok(counter)
     }
 
@@ -55,10 +60,10 @@ impl PacketCounter {
     }
 }
 
-fn count(published: &Weak<Mutex<Packets>>) {
+fn count(family: AddressFamily, published: &Weak<Mutex<Packets>>) {
     let (mut tally, mut has_warned) = (Tally::default(), false);
     while let Some(published) = published.upgrade() {
-        match look() {
+        match look(family) {
             Ok(look) => *published.lock().expect("nobody panics with this lock") = tally.add(look),
             Err(_) if std::mem::replace(&mut has_warned, true) => {}
             Err(error) => tracing::info!(%error, "the kernel does not say which packets were sent again"),
@@ -114,30 +119,27 @@ fn bytes_at<const N: usize>(bytes: &[u8], offset: usize) -> Option<[u8; N]> {
 }
 
 /// The open connections that lead from one address to another.
-fn look() -> io::Result<Look> {
+fn look(family: AddressFamily) -> io::Result<Look> {
     let (kind, protocol) = (SocketType::DGRAM, Some(netlink::SOCK_DIAG));
     let socket = rustix::net::socket_with(AddressFamily::NETLINK, kind, SocketFlags::CLOEXEC, protocol)?;
     let (mut look, mut room) = (Look::new(), vec![0; 64 << 10]);
-    for family in [AddressFamily::INET, AddressFamily::INET6] {
-        let mut request = [0u32; 18];
-        request[0] = size_of_val(&request) as u32;
-        request[1] = u32::from(SOCK_DIAG_BY_FAMILY) | u32::from(NLM_F_REQUEST_AND_DUMP) << 16;
-        request[4] = u32::from_le_bytes([family.as_raw() as u8, IPPROTO_TCP, 1 << (INET_DIAG_INFO - 1), 0]);
-        request[5] = 1 << TCP_ESTABLISHED;
-        rustix::net::send(&socket, request.as_bytes(), SendFlags::empty())?;
-        'answer: loop {
-            let bytes = rustix::net::recv(&socket, &mut room[..], RecvFlags::empty())?.0;
-            let mut rest = &room[..bytes];
-            while let Some(length) = bytes_at(rest, 0).map(u32::from_le_bytes) {
-                let message = rest.split_off(..(length as usize).next_multiple_of(4));
-                // Any other kind of message is the end, or an error.
-                let is_socket = |it: &&[u8]| bytes_at(it, 4) == Some(SOCK_DIAG_BY_FAMILY.to_le_bytes());
-                let Some(message) = message.filter(is_socket) else { break 'answer };
-                look.extend(message.get(MESSAGE_HEADER_BYTES..).and_then(|it| parse(family, it)));
-            }
+    let mut request = [0u32; 18];
+    request[0] = size_of_val(&request) as u32;
+    request[1] = u32::from(SOCK_DIAG_BY_FAMILY) | u32::from(NLM_F_REQUEST_AND_DUMP) << 16;
+    request[4] = u32::from_le_bytes([family.as_raw() as u8, IPPROTO_TCP, 1 << (INET_DIAG_INFO - 1), 0]);
+    request[5] = 1 << TCP_ESTABLISHED;
+    rustix::net::send(&socket, request.as_bytes(), SendFlags::empty())?;
+    loop {
+        let bytes = rustix::net::recv(&socket, &mut room[..], RecvFlags::empty())?.0;
+        let mut rest = &room[..bytes];
+        while let Some(length) = bytes_at(rest, 0).map(u32::from_le_bytes) {
+            let message = rest.split_off(..(length as usize).next_multiple_of(4));
+            // Any other kind of message is the end, or an error.
+            let is_socket = |it: &&[u8]| bytes_at(it, 4) == Some(SOCK_DIAG_BY_FAMILY.to_le_bytes());
+            let Some(message) = message.filter(is_socket) else { return Ok(look) };
+            look.extend(message.get(MESSAGE_HEADER_BYTES..).and_then(|it| parse(family, it)));
         }
     }
-    Ok(look)
 }
 
 fn parse(family: AddressFamily, socket: &[u8]) -> Option<(u64, Counts)> {
