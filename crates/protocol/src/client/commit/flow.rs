@@ -8,8 +8,8 @@ use super::Writer;
 use super::batch::Batch;
 use super::column::{self, Column};
 use super::policy::{
-    GATHERING_MIN, GATHERINGS_PER_COMMIT, PLENTY_PER_MEMBER, RESERVED_FOR_COMMITS, RESERVED_FOR_MAX,
-    RESERVED_FOR_MIN, SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX, WAITING_PER_LOCKING_MAX,
+    GATHERING_MIN, GATHERINGS_PER_COMMIT, LAST_PLACES, PLENTY_PER_MEMBER, RESERVED_FOR_COMMITS,
+    RESERVED_FOR_MAX, RESERVED_FOR_MIN, SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX, WAITING_PER_LOCKING_MAX,
 };
 use super::request::Sender;
 use super::step::CommitStep;
@@ -68,7 +68,11 @@ impl Writer {
         let in_batches: usize = self.batches.iter().map(Batch::updates).sum();
         let are_few = updates * UNDER_WAY_PER_WAITING_MAX < in_batches;
         let gatherings = GATHERINGS_PER_COMMIT << u32::from(updates >= PLENTY_PER_MEMBER * self.members);
-        let for_company = are_few.then(|| since + (self.usual_commit.get() / gatherings).max(GATHERING_MIN));
+        // Without a place for a batch no lock is reserved either, so the last places are made to outlast a slow commit.
+        let thrift =
+            1 << (self.batches.len() + LAST_PLACES + 1).saturating_sub(BATCHES_IN_FLIGHT).min(LAST_PLACES);
+        let for_company =
+            are_few.then(|| since + (thrift * self.usual_commit.get() / gatherings).max(GATHERING_MIN));
         awaited.map(|awaited| awaited.late_at).max(for_company).is_none_or(|moment| shared.is_due(moment))
     }
 

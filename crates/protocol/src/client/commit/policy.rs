@@ -8,6 +8,8 @@ pub const UNDER_WAY_PER_WAITING_MAX: usize = 4;
 pub const GATHERINGS_PER_COMMIT: u32 = 6;
 /// Twice as often, if they are so many for each member that the messages cost little beside them.
 pub const PLENTY_PER_MEMBER: usize = 4;
+/// For each of the last so many batches that may be in flight, they gather twice as long as for the one before.
+pub const LAST_PLACES: usize = 3;
 pub const GATHERING_MIN: Duration = Duration::from_millis(2);
 
 /// The next wave waits for the last, unless it would be over this many times as large.
