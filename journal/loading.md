@@ -6,6 +6,7 @@ Two billion records took 322 s to load on 64 machines, where their links allow a
 On one machine a record costs about 1 CPU-µs in all, so the processor is not the limit.
 
 **None of the changes here has been measured by itself.** They answer waits that only many slow machines cause, and they rest on arithmetic.
+With all of them and the rest of the new engine, 128 million records took 12.1 to 12.4 s in three runs on a bad draw. That is 10.4 million a second, where it had been 6.2.
 
 ## What was changed
 

@@ -55,11 +55,36 @@ A round that has only its last few reads left counts as half of one. The trial h
 ## Three limits that the simulator could not show
 
 Its thresholds in bytes see a sixteenth of the load, and its rounds are seldom very slow. These were found by reading, and their gains have not been measured.
+A real run without the last two made a flat 2.2 million moves a second for 7 s and then 3.3 to 3.8, which fits them.
 
 - **One slow round of reads stopped all reservations for up to 4 s.** Its waves expired unused, and eight unused reservations counted as a careless caller. The used ones now count against that for about 32 waves.
   This may be why real moves waited 56 ms for queue and lock, where simulated ones with an engine for each worker waited 17.
 - **A move counted for 1,350 bytes of load, and has about 710.** A record was counted again each time that the steps came back to it.
 - **A table's loaders kept the shares small for about 10 s.** See [the load's shares](loading.md#the-shares). With the last point, that held a steward to 9,000 moves.
+
+## In worse weather
+
+The next real run had a bad draw, with seven machines that lost over half of their time. A read's first trip took 40 ms, a post 65, and a move 986 bytes. So we made every lateness in the fleet three times as long,
+and raced the rest again, with `--scale 32 --seconds 2`. Each row has one change.
+
+| | M moves/s | Move p99 | Post, ms | Bytes a move |
+| --- | --: | --: | --: | --: |
+| As above | 6.98 | 183 | 35.7 | 582 |
+| Stragglers are copied after half as long again | 6.91 | 182 | 34.4 | 714 |
+| The same, with more members that are copied at once | 7.12 | 178 | 31.1 | 703 |
+| After three times as long (in three runs, each with another small change) | 6.91 to 6.92 | 179 to 190 | 39.2 to 39.5 | 457 to 466 |
+| None is copied at once for having been late | 6.72 | 187 | 41.6 | 463 |
+| A read gives a late replica twice as long, or four times | 6.99, 7.11 | 181, 184 | 35.8 | 578, 576 |
+| A read goes round its last replicas at once | 6.47 | 181 | 35.5 | 616 |
+| No lock word is ever left out for being late | 6.99 | 172 | 36.0 | 584 |
+| Batches twice as often | 6.86 | 186 | 35.5 | 600 |
+
+Much of what later copying saved was a fault: a batch's second parcel of copies repeated the first. With that mended, copying after one and a half times, **twice** and three times as long gave
+7.10, 7.05 and 6.93 million, for 535, 499 and 448 bytes. Copying for twice as many members gave 7.26 million for 606. Starved machines set the pace, and are short of time for bytes, so we stayed in the middle.
+Real machines have not confirmed that choice.
+
+The last row showed one more limit. Its updates queued for 2.7 ms and not 0.2, since the writer had used all its 16 places for batches, and then reserves no locks either. Twelve batches in a usual commit leave little room for a slow one.
+So each of the last three places now waits twice as long as the one before. That took the usual 0.2 ms down to 0.05.
 
 ## What gained nothing
 
