@@ -56,6 +56,8 @@ pub use farline_protocol::model::activity::{
 };
 pub use farline_protocol::model::damaged::is_copy as is_damaged_copy;
 pub use farline_protocol::model::durability::{Durability, TroubledDisk};
+#[doc(hidden)]
+pub use farline_protocol::timing::WILL_DELAY;
 pub use jobs::Progress;
 pub use recover::{Phase, Prospect, Recover, Recovered, await_comeback, prospect, recover};
 pub use remnants::PerhapsOld;

@@ -145,6 +145,24 @@ fn a_disk_whose_files_are_deleted_stops_no_update_and_is_written_anew() {
 }
 
 #[test]
+fn a_disk_that_is_too_small_is_named_and_the_log_leaves_room_on_it_for_etcd() {
+    let sandbox = Sandbox::new();
+    let run = |arguments: &str| succeed(&mut sandbox.farline(&format!("{arguments} --cluster c")));
+    fs::create_dir_all(sandbox.path("disks/node-0")).unwrap();
+    let script = r#"mount -t tmpfs -o size=2m,mode=700 small disks/node-0 && exec "$0" up --cluster c --nodes 3 --redo "$PWD/disks""#;
+    let mut up = Command::new("unshare");
+    up.args(["--map-root-user", "--mount", "sh", "-c", script, FARLINE]).current_dir(sandbox.path(""));
+    succeed(up.envs(sandbox.command().get_envs().filter_map(|(name, value)| Some((name, value?)))));
+    run("table create t --records 500000 a:u64");
+    wait_until("it is named beforehand", || run("status").contains("too small"));
+    fs::write(sandbox.path("a.csv"), "a\n".to_owned() + &"123456789\n".repeat(500_000)).unwrap();
+    run("load t a.csv");
+    wait_until("it stops short of the end", || run("status").contains("a reserve that is left to others"));
+    run("update t 7.a=5");
+    run("down");
+}
+
+#[test]
 fn up_gives_each_node_a_disk_and_damage_to_one_is_found() {
     let sandbox = Sandbox::new();
     succeed(sandbox.farline("up --cluster c --nodes 3 --redo").arg(sandbox.path("disks")));

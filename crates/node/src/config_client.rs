@@ -4,6 +4,7 @@ use crate::whereabouts::Whereabouts;
 use farline_config::{Break, ConfigStore, Continuity, Version};
 use farline_protocol::map::Configuration;
 use farline_protocol::node::{Node, StoreCheck};
+use farline_protocol::timing::WILL_DELAY;
 use farline_protocol::wire::version::Unusable;
 use farline_transport::Waker;
 use std::sync::Arc;
@@ -48,7 +49,12 @@ impl ConfigClient {
                 }
                 config_store.set_patient(!is_urgent);
                 let mut result = exchange(&mut config_store, &mut last, value.as_deref(), epoch);
-                // A node that has started after a stop does what the command has left undone.
+                // A node that has started after a stop does what the command has left undone. A member that found the map
+                // cleared before it had heard of the stop would not end, but found the next cluster.
+                if result.as_ref().is_ok_and(|it| is_new && it.final_will().is_some()) {
+                    std::thread::sleep(WILL_DELAY);
+                    result = exchange(&mut config_store, &mut last, None, epoch);
+                }
                 while let Some(left) = result.as_ref().ok().filter(|_| is_new).and_then(left_by_stop) {
                     result = exchange(&mut config_store, &mut last, Some(&left), epoch);
                 }

@@ -18,6 +18,7 @@ mod packets;
 mod predecessor;
 mod prefaulter;
 mod redo;
+mod reserve;
 mod termination;
 mod thread_pool;
 mod trailing_log;

@@ -63,6 +63,9 @@ pub const STOP_LEASE: Duration = PROMISED_FAILOVER.saturating_add(SILENCE_LIMIT)
 /// How long the nodes outlive the decision to end, so that writers still learn what became of their last updates.
 pub const STOP_LINGER: Duration = Duration::from_secs(1);
 
+/// How long a stop's command is left to end the nodes and clear the map, before others carry out its will.
+pub const WILL_DELAY: Duration = STOP_LINGER.saturating_mul(3);
+
 // Waiting.
 
 /// The longest that [`retry_interval`] grows to.

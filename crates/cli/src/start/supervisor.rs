@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use farline_admin::Parting;
+use farline_admin::{Parting, WILL_DELAY};
 use farline_node::Termination;
 use farline_workers::println;
 use rustix::process::{Pid, Signal, kill_process};
@@ -33,8 +33,6 @@ const RESTING_INTERVAL: Duration = Duration::from_secs(5);
 const RESTART_GAPS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(16)];
 /// How long etcd stays for a stop that has yet to clear the map. That waits for every node to free its memory.
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
-/// After so long it clears the map itself, since the command may have died.
-const WILL_DELAY: Duration = Duration::from_secs(3);
 /// How long it stays afterwards, so that the other machines see that too.
 const LINGER: Duration = Duration::from_secs(1);
 /// Without a quorum for so long, the others are taken to have seen it and gone.

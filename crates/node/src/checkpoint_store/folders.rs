@@ -26,9 +26,6 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Instant, UNIX_EPOCH};
 
 const PREFIX: &str = "checkpoint-";
-/// Checkpoints leave so much of a disk, or this part of a small one. Others write there too, and etcd ends if it cannot.
-const RESERVE_BYTES_MAX: u64 = 256 << 20;
-const RESERVE_DIVISOR: u64 = 16;
 /// A file system may round the time of a file down by so much.
 const FILE_TIME_GRAIN_MS: u64 = 2000;
 
@@ -210,9 +207,7 @@ impl DataDirectory {
 
     /// What its disk has beyond the reserve, if that says.
     pub fn free_bytes(&self) -> Option<i64> {
-        let disk = rustix::fs::statvfs(self.place.path()).ok().filter(|disk| disk.f_blocks > 0)?;
-        let [free, whole] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
-        free.checked_signed_diff(RESERVE_BYTES_MAX.min(whole / RESERVE_DIVISOR))
+        crate::reserve::spare_bytes(&rustix::fs::statvfs(self.place.path()).ok()?)
     }
 
     fn remove(&self, goes: impl Fn(StateId, &Path) -> bool) -> Result<()> {

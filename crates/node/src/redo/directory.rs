@@ -1,8 +1,8 @@
 //! The redo log's files, in a real directory.
 
-use crate::predecessor;
+use crate::{predecessor, reserve};
 use anyhow::{Context, Result};
-use farline_protocol::redo::Files;
+use farline_protocol::redo::{Files, LABEL};
 use rustix::fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags, fadvise, openat, renameat, statat, unlinkat};
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
@@ -98,6 +98,13 @@ impl Files for RedoDirectory {
     }
 
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        // Only a new label lets anything be deleted.
+        if !name.starts_with(LABEL) && self.free_bytes().is_some_and(|free| free < bytes.len() as u64) {
+            return Err(io::Error::new(
+                ErrorKind::StorageFull,
+                "it is full, but for a reserve that is left to others",
+            ));
+        }
         self.for_writing(name)?.write_all(bytes)?;
         self.written_bytes += bytes.len() as u64;
         Ok(())
@@ -138,7 +145,8 @@ impl Files for RedoDirectory {
     }
 
     fn free_bytes(&mut self) -> Option<u64> {
-        rustix::fs::fstatvfs(&self.handle).ok().map(|it| it.f_bavail.saturating_mul(it.f_frsize))
+        reserve::spare_bytes(&rustix::fs::fstatvfs(&self.handle).ok()?)
+            .map(|spare| spare.max(0).unsigned_abs())
     }
 }
 
