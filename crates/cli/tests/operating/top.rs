@@ -39,7 +39,7 @@ fn it_names_the_hot_counter_and_the_contended_record_and_forgets_them() {
                 "/lines_read_per_second",
                 "/commits/mean_seconds",
                 "/cuts/p99_below_seconds",
-                "/update_stages_ms/lock",
+                "/update_stages_ms/combiner",
                 "/read_stages_ms/first_trip",
                 "/nodes/1/lag_ms",
                 "/nodes/1/lag_p99_ms",

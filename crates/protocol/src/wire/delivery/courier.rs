@@ -21,7 +21,7 @@ const _: () = assert!(crate::model::limits::MEMBERS_MAX <= 1 << MEMBER_BITS);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Parcel {
     pub to: MemberIndex,
-    /// How many copies a partner has once it has confirmed this. With none, it is the member's own post.
+    /// How many copies a partner has once it has confirmed this and all before it. With none, it is the member's own post.
     pub copies: usize,
 }
 

@@ -5,6 +5,8 @@
 //! post to such a member is copied at once, and in the end is not even sent.
 
 mod courier;
+#[cfg(test)]
+mod tests;
 
 pub use courier::{Courier, Parcel};
 
@@ -43,6 +45,8 @@ struct Post {
 struct Partner {
     sent: usize,
     confirmed: usize,
+    /// Whether some that it was sent may be lost. They are sent again once all its parcels have ended, so no two have one number.
+    has_gap: bool,
     rests_until: Time,
 }
 
@@ -63,8 +67,8 @@ pub struct Delivery {
     /// The members whose posts are copied, in the order in which the partners have them.
     copied: Vec<MemberIndex>,
     partners: [Partner; PARTNERS],
-    /// The parcels of copies that have yet to end.
-    under_way: Vec<Parcel>,
+    /// The parcels of copies that have yet to end, each with how many copies it leaves to earlier ones.
+    under_way: Vec<(Parcel, usize)>,
     is_safe: bool,
 }
 
@@ -130,12 +134,15 @@ impl Delivery {
             }
         }
         for (&to, partner) in courier.partners.iter().flatten().zip(&mut self.partners) {
-            if partner.sent < copied.len() && !courier.is_swamped(to) && is_due(partner.rests_until) {
-                partner.sent = copied.len();
+            if partner.has_gap && self.under_way.iter().all(|(parcel, _)| parcel.to != to) {
+                (partner.sent, partner.has_gap) = (partner.confirmed, false);
+            }
+            let lacks_some = partner.sent < copied.len() && !partner.has_gap;
+            if lacks_some && !courier.is_swamped(to) && is_due(partner.rests_until) {
+                let first = std::mem::replace(&mut partner.sent, copied.len());
                 let parcel = Parcel { to, copies: copied.len() };
-                self.under_way.push(parcel);
-                // It stands for all that are unconfirmed, since an earlier parcel may yet be lost.
-                send(parcel, &|request| posts.copy((copied, partner.confirmed), writer, batch, request));
+                self.under_way.push((parcel, first));
+                send(parcel, &|request| posts.copy((copied, first), writer, batch, request));
             }
         }
         wake
@@ -193,9 +200,9 @@ impl Delivery {
         if self.is_safe {
             return;
         }
-        if let Some(partner) = self.end_copies(courier, parcel) {
+        if let Some((partner, _)) = self.end_copies(courier, parcel) {
             // The other partners will usually do.
-            (partner.sent, partner.rests_until) = (partner.confirmed, retry_at + RETRY_INTERVAL_MAX / 4);
+            (partner.has_gap, partner.rests_until) = (true, retry_at + RETRY_INTERVAL_MAX / 4);
         } else if let Some(at) = self.position(parcel.to) {
             (self.list[at].state, self.has_unsent) = (State::Broken(retry_at), true);
         }
@@ -206,8 +213,13 @@ impl Delivery {
         if self.is_safe {
             return;
         }
-        if let Some(partner) = self.end_copies(courier, parcel) {
-            partner.confirmed = partner.confirmed.max(parcel.copies);
+        if let Some((partner, first)) = self.end_copies(courier, parcel) {
+            // E1: a partner finds each copy by the one before, so none counts behind one that may be lost.
+            if first == partner.confirmed {
+                partner.confirmed = parcel.copies;
+            } else {
+                partner.has_gap = true;
+            }
         } else if let Some(at) = self.position(parcel.to) {
             let before = std::mem::replace(&mut self.list[at].state, State::Confirmed);
             assert_eq!(before, State::Sent, "a batch got more responses than it made requests");
@@ -219,16 +231,18 @@ impl Delivery {
                 tracing::debug!(late = self.unconfirmed, "a batch is backed");
             }
             let sent = self.list.iter().filter(|post| post.state == State::Sent);
-            for parcel in sent.map(|post| Parcel::post(post.to)).chain(self.under_way.drain(..)) {
+            for parcel in
+                sent.map(|post| Parcel::post(post.to)).chain(self.under_way.drain(..).map(|it| it.0))
+            {
                 courier.leave_behind(serial, self.began, parcel);
             }
         }
     }
 
-    /// The partner that a parcel of copies was for.
-    fn end_copies(&mut self, courier: &Courier, parcel: Parcel) -> Option<&mut Partner> {
-        self.under_way.swap_remove(self.under_way.iter().position(|it| *it == parcel)?);
-        Some(&mut self.partners[courier.partners?.iter().position(|&it| it == parcel.to)?])
+    /// The partner that a parcel of copies was for, and how many it left to earlier ones.
+    fn end_copies(&mut self, courier: &Courier, parcel: Parcel) -> Option<(&mut Partner, usize)> {
+        let (_, first) = self.under_way.swap_remove(self.under_way.iter().position(|it| it.0 == parcel)?);
+        Some((&mut self.partners[courier.partners?.iter().position(|&it| it == parcel.to)?], first))
     }
 
     /// How many unconfirmed posts are whole on three partners. A member never looks for its own post among its copies.
