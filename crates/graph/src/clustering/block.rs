@@ -92,6 +92,7 @@ pub struct Visit {
     pub vertex: u32,
     /// Those of the share's links that the visit follows.
     pub links: Range<usize>,
+    pub degree: u64,
     row_start: usize,
 }
 
@@ -177,8 +178,7 @@ impl Block {
         }
         tally[..count].iter_mut().for_each(|it| it.1 = std::mem::take(&mut sums[it.0 as usize]) - 1);
         let total_of = |it| Some(totals.get(it)? + if it == own { unentered as i64 } else { 0 });
-        let choice =
-            choosing::choose(share.scale, share.degree(visit.vertex), &tally[..count], near_tie, total_of)?;
+        let choice = choosing::choose(share.scale, visit.degree, &tally[..count], near_tie, total_of)?;
         Some(Choice { community: self.communities.keys()[choice.community as usize], ..choice })
     }
 
@@ -238,7 +238,7 @@ impl Block {
                 waiting.next_if(|(_, links)| row_words == 0 || row_words + links.len() < most_links)
         {
             row_words += 1 + links.len();
-            self.visits.push(Visit { vertex, links, row_start: 0 });
+            self.visits.push(Visit { vertex, links, degree: 0, row_start: 0 });
         }
     }
 
@@ -252,7 +252,7 @@ impl Block {
         (self.has_marks, self.totals.answered, self.state) = (false, 0, None);
         // Nearly every row misses the cache. In a loop that does little else, many miss at once.
         for visit in &mut self.visits {
-            visit.row_start = self.rows.len();
+            (visit.row_start, visit.degree) = (self.rows.len(), share.degree(visit.vertex));
             self.rows.push(visit.vertex);
             self.rows.extend_from_slice(share.neighbours(visit.links.clone()));
         }

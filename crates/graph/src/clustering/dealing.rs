@@ -11,6 +11,8 @@
 //!
 //! Counts and weights are most often one, so that changes places with zero, which takes the fewest [`bits`].
 
+use std::ops::Range;
+
 use anyhow::Result;
 use farline_group::Depot;
 
@@ -20,6 +22,7 @@ use crate::crew::Crew;
 use crate::edges::{Edge, Edges};
 
 const NO_MORE_RUNS: u64 = 0;
+const DIGIT_BITS_MAX: u32 = 9;
 
 /// One direction of an edge, in the partition of its start.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -101,7 +104,12 @@ impl Packing {
 
     /// A link has its row in the high half, and its far end in the low.
     fn pack(self, mut links: Vec<(u64, impl Weight)>, first_vertex: u32) -> Vec<u8> {
-        links.sort_unstable_by_key(|link| link.0);
+        // Only links with weights are summed, and need to be in order within their rows.
+        sort_by_bits(&mut links, u32::BITS..u32::BITS + bits::width((self.shape.range_length - 1).into()));
+        if self.weighted {
+            let rows = links.chunk_by_mut(|one, next| one.0 >> 32 == next.0 >> 32);
+            rows.for_each(|run| run.sort_unstable_by_key(|link| link.0));
+        }
         links.dedup_by(|next, kept| {
             let both = next.1.get().zip(kept.1.get()).filter(|_| next.0 == kept.0);
             both.map(|(one, other)| kept.1 = Weight::new(one + other)).is_some()
@@ -129,6 +137,24 @@ impl Packing {
         }
         parcel.number(NO_MORE_RUNS ^ 1, 0);
         parcel.finish()
+    }
+}
+
+/// Sorts by counting, a few bits at a time. Links that are alike in all of those keep their order.
+fn sort_by_bits<W: Weight>(links: &mut Vec<(u64, W)>, bits: Range<u32>) {
+    let passes = (bits.len() as u32).div_ceil(DIGIT_BITS_MAX);
+    let (digit_bits, mut sorted) = ((bits.len() as u32).div_ceil(passes.max(1)), links.clone());
+    for shift in (0..passes).map(|pass| bits.start + pass * digit_bits) {
+        let digit = |link: &(u64, W)| (link.0 >> shift) as usize & ((1 << digit_bits) - 1);
+        let (mut starts, mut start) = (vec![0; 1 << digit_bits], 0);
+        links.iter().for_each(|link| starts[digit(link)] += 1);
+        starts.iter_mut().for_each(|it| start += std::mem::replace(it, start));
+        for link in &*links {
+            let place = &mut starts[digit(link)];
+            sorted[*place] = *link;
+            *place += 1;
+        }
+        std::mem::swap(links, &mut sorted);
     }
 }
 

@@ -114,6 +114,12 @@ impl Sets {
         (self.parents, roots)
     }
 
+    #[inline]
+    pub fn parent(&self, place: usize) -> usize {
+        self.parents[place] as usize
+    }
+
+    #[inline]
     pub fn root(&mut self, mut place: usize) -> usize {
         while self.parents[place] as usize != place {
             self.parents[place] = self.parents[self.parents[place] as usize];

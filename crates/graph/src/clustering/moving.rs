@@ -191,7 +191,7 @@ impl Mover {
         self.shuffle(&mut blank);
         let (rows, at_once) = (blank.iter().map(|&it| (it, share.links(it))), self.at_once(share));
         block::visit(crew, level, share, rows, at_once, Fetch::LABELS_AND_TOTALS, |block, visit| {
-            let degree = share.degree(visit.vertex);
+            let degree = visit.degree;
             let choice = block.choose(visit, share, (NEAR_TIE, degree), |end, _| end != BLANK);
             let Some(Choice { community: to, gain, .. }) = choice else { return VisitState::Waiting };
             block.commit_entry(visit, degree, to);
@@ -281,7 +281,7 @@ impl Mover {
     }
 
     fn visit(&mut self, share: &Share, block: &mut Block, visit: &Visit) -> VisitState {
-        let (from, degree) = (block.label(visit), share.degree(visit.vertex));
+        let (from, degree) = (block.label(visit), visit.degree);
         let (inside, all) = block.weigh(visit, share);
         let (mut to, mut gain, toll) = (from, 0.0, self.pace.toll.due(degree, inside));
         // Most vertices would stay even if all their other links led to one empty community, and then need no tally.

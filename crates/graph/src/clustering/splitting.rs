@@ -23,6 +23,7 @@ use crate::crew::Crew;
 
 /// So many links of each vertex join up most of a giant. Only the time depends on it.
 const SAMPLED_LINKS: usize = 3;
+const BURST_VERTICES: usize = 1024;
 /// A giant has more than this much of the degrees that one worker has.
 const GIANT_SHARE: f64 = 0.5;
 
@@ -71,7 +72,7 @@ pub fn split(crew: &mut Crew, level: &Level, share: &Share, edges: u64) -> Resul
     let Audited { entries, occupied, .. } = level.audit(crew, share, Fetch::LABELS_AND_TOTALS)?;
     let labels = Vec::from_iter(entries.iter().map(|entry| entry.label));
     let (inside, verdicts) = match Atlas::gather(crew, &share.owners, edges, &entries)? {
-        Some(atlas) => judge_by_atlas(crew, level, share, &atlas)?,
+        Some(atlas) => judge_by_atlas(crew, share, &atlas)?,
         None => judge_at_owners(crew, level, share, entries, &labels)?,
     };
     crew.lap("finding the pieces");
@@ -102,7 +103,7 @@ pub fn split(crew: &mut Crew, level: &Level, share: &Share, edges: u64) -> Resul
 /// This worker's weight inside communities, and the verdicts on its vertices.
 ///
 /// One inner link of each vertex joins up nearly all, so few of the other edges need to be passed round.
-fn judge_by_atlas(crew: &mut Crew, level: &Level, share: &Share, atlas: &Atlas) -> Result<(u64, Verdicts)> {
+fn judge_by_atlas(crew: &mut Crew, share: &Share, atlas: &Atlas) -> Result<(u64, Verdicts)> {
     let (labels, mut sets) = (&atlas.labels, Sets::new(atlas.labels.len()));
     let some_inner_end = |vertex: u32| {
         let mut links = share.links(vertex).zip(share.neighbours(share.links(vertex)));
@@ -116,13 +117,34 @@ fn judge_by_atlas(crew: &mut Crew, level: &Level, share: &Share, atlas: &Atlas) 
     }
     // The sets so far are numbered densely, so that what follows stays in the cache.
     let (parts, firsts) = sets.into_numbers();
-    let (mut sets, mut pairs, mut others) = (Sets::new(firsts.len()), Vec::new(), Vec::new());
-    let inside = weigh_inside(crew, level, Some(atlas), share, |block, visit| {
-        let own = parts[visit.vertex as usize];
-        others.extend(block.inner_links(visit, share).map(|(_, end)| parts[end as usize]));
-        let joins = |&other: &u32| sets.unite([own as usize, other as usize], |root| root);
-        pairs.extend(others.drain(..).filter(joins).map(|other| [own, other]));
-    })?;
+    let part_labels = Vec::from_iter(firsts.iter().map(|&first| labels[first as usize]));
+    let (mut sets, mut pairs, mut inside) = (Sets::new(firsts.len()), Vec::new(), 0);
+    let (mut rest, mut others) = (share.owners.vertices().peekable(), Vec::new());
+    while rest.peek().is_some() {
+        crew.group.check()?;
+        let burst = Vec::from_iter(rest.by_ref().take(BURST_VERTICES));
+        // Nearly every one misses the cache. In a loop that does little else, many miss at once.
+        for &vertex in &burst {
+            others
+                .extend(share.neighbours(share.leading_links(vertex)).iter().map(|&end| parts[end as usize]));
+        }
+        let mut others = others.drain(..);
+        for vertex in burst {
+            let (own, label) = (parts[vertex as usize], labels[vertex as usize]);
+            let root = sets.root(own as usize);
+            inside += share.loop_weight(vertex);
+            for (link, other) in share.leading_links(vertex).zip(&mut others) {
+                let weight = share.weight(link) * u64::from(part_labels[other as usize] == label);
+                inside += weight;
+                // Whether a link is an inner one cannot be predicted, but that it joins nothing can.
+                let other = std::hint::select_unpredictable(weight > 0, other, own);
+                if sets.parent(other as usize) != root && sets.unite([own as usize, other as usize], |it| it)
+                {
+                    pairs.push([own, other]);
+                }
+            }
+        }
+    }
     for pair in crew.gather(pairs)?.into_iter().flatten() {
         sets.unite(pair.map(|part| part as usize), |root| root);
     }
