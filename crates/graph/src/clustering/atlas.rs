@@ -41,9 +41,12 @@ impl Atlas {
     }
 
     pub fn look_up(&self, vertices: &[u32], marks: &mut Vec<Marks>) {
-        let groups = if self.groups.is_empty() { &self.labels } else { &self.groups };
-        marks.extend(
-            vertices.iter().map(|&it| Marks { label: self.labels[it as usize], group: groups[it as usize] }),
-        );
+        let labels = vertices.iter().map(|&it| self.labels[it as usize]);
+        match self.groups.is_empty() {
+            true => marks.extend(labels.map(|label| Marks { label, group: label })),
+            false => marks.extend(
+                labels.zip(vertices).map(|(label, &it)| Marks { label, group: self.groups[it as usize] }),
+            ),
+        }
     }
 }

@@ -99,19 +99,9 @@ impl Sets {
         child != parent
     }
 
-    /// Numbers the sets, whose ranks must have been the places themselves. Returns each place's number, and each set's root.
-    pub fn into_numbers(mut self) -> (Vec<u32>, Vec<u32>) {
-        let mut roots = Vec::new();
-        for place in 0..self.parents.len() {
-            self.parents[place] = match self.parents[place] as usize {
-                parent if parent < place => self.parents[parent],
-                _ => {
-                    roots.push(place as u32);
-                    roots.len() as u32 - 1
-                }
-            };
-        }
-        (self.parents, roots)
+    /// As [`number_trees`]. The ranks must have been the places themselves.
+    pub fn into_numbers(self) -> (Vec<u32>, Vec<u32>) {
+        number_trees(self.parents)
     }
 
     #[inline]
@@ -127,6 +117,20 @@ impl Sets {
         }
         place
     }
+}
+
+/// A place is a root unless its parent is a lower one. Returns the number of each place's tree, and each tree's root.
+pub fn number_trees(mut parents: Vec<u32>) -> (Vec<u32>, Vec<u32>) {
+    let (mut roots, mut count) = (vec![0; parents.len()], 0);
+    for place in 0..parents.len() {
+        // Nearly every parent misses the cache. With no branch on it, many miss at once.
+        let parent = (parents[place] as usize).min(place);
+        parents[place] = std::hint::select_unpredictable(parent == place, count as u32, parents[parent]);
+        roots[count] = place as u32;
+        count += usize::from(parent == place);
+    }
+    roots.truncate(count);
+    (parents, roots)
 }
 
 /// The fewest pairs that unite the same sets: each member with the lowest of its set, which comes second.

@@ -35,8 +35,6 @@ const RUN_VERTICES: usize = 32;
 
 /// The calls to a vertex seldom all favour the same community. So in a large graph it sleeps until they are this many times its lead.
 const CALLS_PER_LEAD: f64 = 2.0;
-/// In a smaller graph the totals count for more, and no call tells of those. There one neighbour that leaves wakes any vertex.
-const SMALL_GRAPH_SLACK_MAX: u32 = 2;
 
 /// How a level's visits may overlap. It is the same in every worker.
 #[derive(Clone, Copy)]
@@ -282,7 +280,7 @@ impl Mover {
 
     fn visit(&mut self, share: &Share, block: &mut Block, visit: &Visit) -> VisitState {
         let (from, degree) = (block.label(visit), visit.degree);
-        let (inside, all) = block.weigh(visit, share);
+        let (mut inside, all) = block.weigh(visit, share);
         let (mut to, mut gain, toll) = (from, 0.0, self.pace.toll.due(degree, inside));
         // Most vertices would stay even if all their other links led to one empty community, and then need no tally.
         let mut lead = inside as f64 - (all - inside) as f64;
@@ -296,7 +294,7 @@ impl Mover {
                 return VisitState::Waiting;
             };
             if choice.community == from || choice.gain >= share.scale.reward(toll) {
-                (to, gain, lead) = (choice.community, choice.gain, choice.lead);
+                (to, gain, lead, inside) = (choice.community, choice.gain, choice.lead, choice.weight);
             }
         }
         // Two neighbours on different workers can each join the other's community at once, for
@@ -306,8 +304,12 @@ impl Mover {
         let moves = !waits && to != from;
         // Nearly every vertex would be called after the first sweep of such a level.
         let wakes_all = self.are_alone() && self.pace.is_large_graph();
-        let most = if self.pace.is_large_graph() { u32::MAX } else { SMALL_GRAPH_SLACK_MAX };
-        let slack = if waits || wakes_all { 0 } else { self.as_calls(CALLS_PER_LEAD * lead).min(most) };
+        let slack = match self.pace.is_large_graph() {
+            _ if waits || wakes_all => 0,
+            true => self.as_calls(CALLS_PER_LEAD * lead),
+            // Here the totals count for more, and no call tells of those. So one neighbour that leaves wakes any vertex.
+            false => 1 + u32::from(2 * inside > all),
+        };
         *self.memo(share, visit.vertex) = Memo { slack, is_restless: moves, turn: self.turn(to) };
         self.own += Sweeps::of_visit(visit, gain, moves);
         if moves {

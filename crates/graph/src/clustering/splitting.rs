@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::atlas::Atlas;
 use super::block;
 use super::contracting::weigh_inside;
-use super::forest::{Forest, Sets};
+use super::forest::{Forest, Sets, number_trees};
 use super::grouping::greatest;
 use super::level::{Audited, Entry, Fetch, Level};
 use super::numbering::Numbering;
@@ -104,19 +104,31 @@ pub fn split(crew: &mut Crew, level: &Level, share: &Share, edges: u64) -> Resul
 ///
 /// One inner link of each vertex joins up nearly all, so few of the other edges need to be passed round.
 fn judge_by_atlas(crew: &mut Crew, share: &Share, atlas: &Atlas) -> Result<(u64, Verdicts)> {
-    let (labels, mut sets) = (&atlas.labels, Sets::new(atlas.labels.len()));
+    let labels = &atlas.labels;
+    // A link to a lower vertex can be followed with no search for roots, which would miss the cache at every step.
     let some_inner_end = |vertex: u32| {
-        let mut links = share.links(vertex).zip(share.neighbours(share.links(vertex)));
-        let inner = links
-            .find(|&(link, &end)| labels[end as usize] == labels[vertex as usize] && share.weight(link) > 0);
-        inner.map_or(vertex, |(_, &end)| end)
+        let links = share.links(vertex).zip(share.neighbours(share.links(vertex)).iter().copied());
+        let is_inner = |&(link, end): &(usize, u32)| {
+            labels[end as usize] == labels[vertex as usize] && share.weight(link) > 0
+        };
+        let lower = links.clone().filter(|&(_, end)| end < vertex).find(is_inner);
+        lower.or_else(|| links.clone().find(is_inner)).map_or(vertex, |(_, end)| end)
     };
     let ends = crew.gather(Vec::from_iter(share.owners.vertices().map(some_inner_end)))?;
-    for (vertex, end) in share.owners.join(ends.iter().map(Vec::as_slice)).into_iter().enumerate() {
-        sets.unite([vertex, end as usize], |root| root);
+    let ends = share.owners.join(ends.iter().map(Vec::as_slice));
+    let higher =
+        Vec::from_iter((0..).zip(&ends).filter(|&(vertex, &end)| end >= vertex).map(|(_, &end)| end));
+    let (mut parts, firsts) = number_trees(ends);
+    let mut sets = Sets::new(firsts.len());
+    for (part, other) in
+        Vec::from_iter(higher.into_iter().map(|end| parts[end as usize])).into_iter().enumerate()
+    {
+        sets.unite([part, other as usize], |root| root);
     }
     // The sets so far are numbered densely, so that what follows stays in the cache.
-    let (parts, firsts) = sets.into_numbers();
+    let (numbers, first_parts) = sets.into_numbers();
+    parts.iter_mut().for_each(|part| *part = numbers[*part as usize]);
+    let firsts = Vec::from_iter(first_parts.into_iter().map(|part| firsts[part as usize]));
     let part_labels = Vec::from_iter(firsts.iter().map(|&first| labels[first as usize]));
     let (mut sets, mut pairs, mut inside) = (Sets::new(firsts.len()), Vec::new(), 0);
     let (mut rest, mut others) = (share.owners.vertices().peekable(), Vec::new());
