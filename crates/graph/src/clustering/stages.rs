@@ -24,7 +24,7 @@ const ROUNDING: f64 = 1e-10;
 /// Edges between unrelated communities stay on every level, and each level costs by its edges. So in a large graph, one that
 /// has gained less than this share of the modularity, times its share of the graph's edges, is Louvain's last.
 /// In a smaller graph, the last is one on which nothing has merged.
-const LEVEL_YIELD_MIN: f64 = 0.03;
+const LEVEL_YIELD_MIN: f64 = 0.05;
 /// The move of a lighter vertex changes another's score by less than this share of its degree.
 const HEAVY_PULL_MIN: f64 = 1e-4;
 /// Leiden goes up and down until that gains less than this share of the modularity, but not more often than so.
