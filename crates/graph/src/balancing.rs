@@ -1,7 +1,7 @@
 //! Every stage waits for the slowest part, and a machine that is slow tends to stay so for minutes. So between stages such a
 //! part *lends* some of its partitions to quicker ones, which read the rows from the store (journal/two-billion.md).
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::Result;
 
@@ -11,28 +11,35 @@ use crate::crew::Crew;
 /// That is a few times as long as it takes to read and build a partition.
 const PERIOD_S_PER_EDGE: f64 = 1e-6;
 const PERIOD_S_MIN: f64 = 2.0;
+/// Later the least grows with the run, as its trips do. Their chances would otherwise pass for slowness (journal/fewer-meetings.md).
+const LATER_PERIOD_S_MIN: RangeInclusive<usize> = 2..=10;
 /// Partitions change hands only if that would have saved this much of the period.
 const SAVING_MIN: f64 = 0.15;
 /// Of an even share, a part keeps the least, by which it can be judged again, and has memory for the most.
 const SHARE_MIN: f64 = 0.25;
 const SHARE_MAX: f64 = 1.25;
 
-/// The partitions that this worker has borrowed, each with the number of the member to which the group has given it.
 #[derive(Default)]
-pub struct Loans(Vec<(usize, u32)>);
+pub struct Loans {
+    /// The partitions that this worker has borrowed, each with the number of the member to which the group has given it.
+    borrowed: Vec<(usize, u32)>,
+    /// Whether the parts have been judged in this generation.
+    has_judged: bool,
+}
 
 impl Loans {
     /// At the start of a generation. A loan stands unless the group has given its partition to another.
     pub fn renew(&mut self, crew: &mut Crew) -> Result<()> {
         let mut holders = crew.holders.to_vec();
         if crew.teams.len() > 1 {
-            for (loans, rank) in crew.gather(self.0.clone())?.into_iter().zip(0..) {
+            for (loans, rank) in crew.gather(self.borrowed.clone())?.into_iter().zip(0..) {
                 let standing =
                     loans.into_iter().filter(|&(partition, number)| lender(crew, partition) == number);
                 standing.for_each(|(partition, _)| holders[partition] = rank);
             }
         }
         self.adopt(crew, holders);
+        self.has_judged = false;
         Ok(())
     }
 
@@ -43,10 +50,12 @@ impl Loans {
         }
         let seconds = crew.gather(crew.stopwatch().as_secs_f64())?;
         let period = longest(seconds.iter().copied());
-        if period < PERIOD_S_MIN.max(PERIOD_S_PER_EDGE * graph_edges as f64 / crew.size as f64) {
+        let least = if self.has_judged { crew.scaled(LATER_PERIOD_S_MIN) as f64 } else { PERIOD_S_MIN };
+        if period < least.max(PERIOD_S_PER_EDGE * graph_edges as f64 / crew.size as f64) {
             return Ok(None);
         }
         crew.restart_stopwatch();
+        self.has_judged = true;
         let (holders, due) = share_out(&crew.holders, &crew.teams, &seconds);
         if due > (1.0 - SAVING_MIN) * period {
             return Ok(None);
@@ -62,7 +71,7 @@ impl Loans {
     fn adopt(&mut self, crew: &mut Crew, holders: Vec<u32>) {
         let is_borrowed =
             |&it: &usize| holders[it] as usize == crew.rank && holders[it] != crew.view.owners[it];
-        self.0 = (0..holders.len()).filter(is_borrowed).map(|it| (it, lender(crew, it))).collect();
+        self.borrowed = (0..holders.len()).filter(is_borrowed).map(|it| (it, lender(crew, it))).collect();
         crew.holders = holders.into();
     }
 }

@@ -5,8 +5,7 @@
 
 use anyhow::Result;
 
-use super::block::Marks;
-use super::level::Entry;
+use super::level::{Entry, Marks};
 use super::owners::Owners;
 use crate::crew::Crew;
 

@@ -10,7 +10,7 @@ use farline::{Client, Completion, Error, Records, Snapshot};
 
 use super::atlas::Atlas;
 use super::choosing::{self, Choice};
-use super::level::{BLANK, Fetch, Level, Moves};
+use super::level::{BLANK, Fetch, Level, Marks, Moves};
 use super::numbering::Numbering;
 use super::share::Share;
 use crate::crew::Crew;
@@ -24,7 +24,8 @@ const READ_RECORDS_MAX: usize = 1 << 17;
 /// So many blocks may be reading at once.
 const LANES: RangeInclusive<usize> = 3..=6;
 const LANE_VISITS_MIN: usize = 1024;
-/// With no more vertices in flight than this, each visit sees all the moves that its worker has made.
+const LANE_LINKS_MIN: usize = 12_000;
+/// The most vertices that are visited [in turn](AtOnce::InTurn) by one read.
 pub const IN_TURN_MAX: usize = 2 * LANE_VISITS_MIN - 1;
 const VERTICES_IN_FLIGHT: RangeInclusive<usize> = 16_384..=49_152;
 
@@ -32,11 +33,16 @@ const VERTICES_IN_FLIGHT: RangeInclusive<usize> = 16_384..=49_152;
 const UNASKED: i64 = i64::MIN;
 const ASKED: i64 = i64::MIN + 1;
 
-/// What a record says of its vertex.
+/// The most vertices between their read and their move.
 #[derive(Clone, Copy)]
-pub struct Marks {
-    pub label: u32,
-    pub group: u32,
+pub enum AtOnce {
+    /// They are in one block, so each visit sees all the moves that its worker has made.
+    InTurn(usize),
+    Overlapping(usize),
+}
+
+impl AtOnce {
+    pub const ANY: Self = Self::Overlapping(usize::MAX);
 }
 
 /// Some vertices, and what the store says of their neighbourhoods.
@@ -344,28 +350,33 @@ pub fn survey(
         }
         return Ok(());
     }
-    visit(crew, level, share, pieces, usize::MAX, fetch, |block, visit| {
+    visit(crew, level, share, pieces, AtOnce::ANY, fetch, |block, visit| {
         visitor(block, visit);
         VisitState::Over
     })
 }
 
-/// Visits each vertex once, along the links that come with it, with at most `at_once` vertices
-/// between their read and their move. Returns when every move has been acknowledged.
+/// Visits each vertex once, along the links that come with it, and returns when every move has been acknowledged.
 pub fn visit(
     crew: &mut Crew,
     level: &Level,
     share: &Share,
     vertices: impl Iterator<Item = (u32, Range<usize>)>,
-    at_once: usize,
+    at_once: AtOnce,
     fetch: Fetch,
     mut visitor: impl FnMut(&mut Block, &Visit) -> VisitState,
 ) -> Result<()> {
     // Visits in one block see each other's moves and visits in two do not, so a second lane opens
     // only when blocks are large enough to be worth overlapping.
-    let at_once =
-        at_once.clamp(1, if crew.is_in_order { IN_TURN_MAX } else { crew.scaled(VERTICES_IN_FLIGHT) });
-    let lane_count = (at_once / LANE_VISITS_MIN).clamp(1, crew.scaled(LANES));
+    let (at_once, lane_count) = match at_once {
+        AtOnce::Overlapping(most) if !crew.is_in_order => {
+            let most = most.clamp(1, crew.scaled(VERTICES_IN_FLIGHT));
+            // On a higher level a few vertices have that many links.
+            let full = (most / LANE_VISITS_MIN).max(most * share.mean_links() / LANE_LINKS_MIN);
+            (most, full.clamp(1, crew.scaled(LANES)).min(most))
+        }
+        AtOnce::Overlapping(most) | AtOnce::InTurn(most) => (most.clamp(1, IN_TURN_MAX), 1),
+    };
     let block_visits = (at_once / lane_count).min(VISITS_MAX);
     // Large blocks read less, but on a small level their moves collide for many sweeps.
     let most_links =

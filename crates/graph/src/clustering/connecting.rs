@@ -7,7 +7,7 @@ use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, VisitState};
+use super::block::{self, AtOnce, VisitState};
 use super::choosing::Choice;
 use super::level::{Fetch, Level};
 use super::share::Share;
@@ -107,7 +107,7 @@ fn weigh_around(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32])
 fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Result<Vec<Wish>> {
     let mut wishes = Vec::new();
     let rows = vertices.iter().map(|&vertex| (vertex, share.links(vertex)));
-    block::visit(crew, level, share, rows, usize::MAX, Fetch::LABELS, |block, visit| {
+    block::visit(crew, level, share, rows, AtOnce::ANY, Fetch::LABELS, |block, visit| {
         let (vertex, from) = (visit.vertex, block.label(visit));
         let Some(own_total) = block.own_total(visit) else { return VisitState::Waiting };
         if own_total == 0 || own_total as u64 != share.degree(vertex) {

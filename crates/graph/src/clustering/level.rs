@@ -46,6 +46,13 @@ impl Entry {
     }
 }
 
+/// What a record says of its vertex.
+#[derive(Clone, Copy)]
+pub struct Marks {
+    pub label: u32,
+    pub group: u32,
+}
+
 /// Which fields a read fetches, or a load sets.
 #[derive(Clone, Copy, Default)]
 pub struct Fetch {

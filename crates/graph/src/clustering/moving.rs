@@ -5,7 +5,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, Block, Visit, VisitState};
+use super::block::{self, AtOnce, Block, Visit, VisitState};
 use super::calls::Calls;
 use super::choosing::{Choice, NEAR_TIE};
 use super::level::{BLANK, Entry, Fetch, Level};
@@ -248,11 +248,9 @@ impl Mover {
         }
     }
 
-    /// The most vertices between their read and their move.
-    fn at_once(&self, share: &Share) -> usize {
-        let steps = if share.owners.count == 1 { 1 } else { STEPS_PER_SWEEP };
-        let most = if self.pace.is_in_turn(share) { block::IN_TURN_MAX } else { usize::MAX };
-        share.row_count().div_ceil(steps).min(most)
+    fn at_once(&self, share: &Share) -> AtOnce {
+        let most = share.row_count().div_ceil(if share.owners.count == 1 { 1 } else { STEPS_PER_SWEEP });
+        if self.pace.is_in_turn(share) { AtOnce::InTurn(most) } else { AtOnce::Overlapping(most) }
     }
 
     fn turn(&self, community: u32) -> u16 {

@@ -6,8 +6,8 @@
 
 use anyhow::Result;
 
-use super::block::{self, Marks, VisitState};
-use super::level::{Entry, Fetch, Level};
+use super::block::{self, AtOnce, VisitState};
+use super::level::{Entry, Fetch, Level, Marks};
 use super::moving::Pace;
 use super::share::Share;
 use crate::crew::Crew;
@@ -29,7 +29,7 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
     let mut vertices = Vec::from_iter(share.owners.vertices());
     fastrand::Rng::with_seed(pace.seed).shuffle(&mut vertices);
     vertices.sort_by_cached_key(|&vertex| entries[share.row(vertex)].label);
-    let at_once = if rounds == 1 { block::IN_TURN_MAX } else { usize::MAX };
+    let at_once = if rounds == 1 { AtOnce::InTurn(usize::MAX) } else { AtOnce::ANY };
     for round in 0..rounds {
         let due = vertices.iter().filter(|&&vertex| round_of(vertex) == round);
         block::visit(

@@ -164,6 +164,10 @@ impl Share {
         self.degrees.len()
     }
 
+    pub fn mean_links(&self) -> usize {
+        self.neighbours.len() / self.row_count().max(1)
+    }
+
     /// A vertex's place among this worker's.
     #[inline]
     pub fn row(&self, vertex: u32) -> usize {

@@ -132,12 +132,17 @@ impl Step<'_, '_> {
     }
 
     fn begin(&mut self, is_top: bool) -> Result<Stage> {
-        let (depth, share) = (self.depth(), self.memory.ladder.top());
-        let level = Level::create(self.crew, Role::Communities, depth, self.shape())?;
-        self.crew.lap("making the table");
+        let depth = self.depth();
         // A level whose moves have been undone has no blanks left.
         let enters =
             depth == 0 && self.state.caution == 0 && !self.is_earlier_level() && self.pace().is_large_graph();
+        // That sweep is the longest, and to fetch and build the rows has shown who is slow.
+        if enters {
+            self.take_shares()?;
+        }
+        let share = self.memory.ladder.top();
+        let level = Level::create(self.crew, Role::Communities, depth, self.shape())?;
+        self.crew.lap("making the table");
         if depth > 0 && self.method == Method::Leiden {
             let labels = self.communities_below()?;
             level.relabel(self.crew, self.memory.ladder.top(), &labels)?;
