@@ -9,9 +9,9 @@ use farline::Client;
 
 /// A wait ends at most this share of its length late.
 const LATENESS: u32 = 16;
-/// For each member. So a group looks at most 50,000 times a second, and in a long wait 1,000 times.
+/// For each member. So a group looks at most 50,000 times a second, and in a long wait 4,000 times.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_micros(250);
 
 pub struct Patience {
     started: Instant,

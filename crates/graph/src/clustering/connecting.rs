@@ -66,8 +66,9 @@ pub fn settle_loners(
             messages[share.owners.owner(wish.from)].2.push((wish.from, wish.to));
         }
         let received = crew.exchange(messages)?;
-        if received.iter().all(|&(wish_count, ..)| wish_count == 0) {
-            return Ok((moves, if moves > 0 { weigh_around(crew, level, share, &movers)? } else { 0 }));
+        let wish_count = received.iter().map(|&(count, ..)| count as u64).sum::<u64>();
+        if wish_count == 0 {
+            break;
         }
 
         let leaving = HashMap::from_iter(received.iter().flat_map(|(.., leaving)| leaving.iter().copied()));
@@ -82,8 +83,13 @@ pub fn settle_loners(
             is_granted
         });
         level.commit(crew, granted.iter().map(|wish| (wish.vertex, wish.degree, wish.from, wish.to)))?;
-        moves += crew.sum(granted.len() as u64)?;
+        let granted_count = crew.sum(granted.len() as u64)?;
+        moves += granted_count;
+        if granted_count == wish_count {
+            break;
+        }
     }
+    Ok((moves, if moves > 0 { weigh_around(crew, level, share, &movers)? } else { 0 }))
 }
 
 /// This worker's part of the weight of the inner edges that have an end among any worker's `vertices`.
