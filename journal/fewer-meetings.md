@@ -15,10 +15,10 @@ We counted from the code what a run on 64 machines waits for. A meeting is a com
 | Trips to the sequencer to find a level's table | 1 or 2 a stage | 1 a level |
 | Reads in a row to withdraw a worker's eight partitions | 16 | 2 |
 | Windows of the exchange that connects, each with its meeting | 3 | 1 |
-| Meetings in a run, about | 110 | 60 |
+| Meetings in a run, about | 110 | 65 |
 | Records changed for a vertex, up to the end of the first sweep | 4 | 2 |
 
-All of that is arithmetic. On one machine a meeting takes a millisecond, so none of it can be timed there.
+All of that is arithmetic. On one machine a meeting takes a millisecond, so none of it can be timed there. We meant to add delay, but that machine's kernel has no `netem`.
 
 ## What a model said of the sweeps
 
@@ -68,5 +68,47 @@ and took 0.36 s on 32 cores, since all workers missed the cache at once. Now mos
 
 A block numbers its communities once. Tallies and totals are then arrays, where each link and each candidate had taken a search of a hash table, twice or three times over. Links are sorted by counting.
 
-## What they gave
+## On 64 machines
 
+This is one run of `66003892`, which has all of the above but the numbering of trees and the sort by counting. **It was a far worse draw than that of the 102 s.** A quarter of the time was stolen, and `moves` made half as much.
+So the 108.7 s do not say what was gained, and the earlier build was not run on that draw. The modularity was 0.7025. `RUST_LOG=farline_graph=debug` gave each step's time in every part.
+
+| Step | Seconds | A part's own work: median, slowest | What it waited for |
+| --- | --: | --- | --- |
+| Depositing 5.3 GB | 15.6 | | A slow member was set aside for 9 s of it. |
+| Withdrawing and building rows, and making the table | 5.7 | 1.2, 3.7 | The slowest machine read 44 MB/s. |
+| The first sweep | 16.8 | 9.0, 16.0 | Five slow machines, and three changes of map. |
+| The second | 8.6 | 5.3, 7.2 | Partitions had been lent by then. |
+| Five more | 10.0 | 3.5, 5.8 | Each ends in an exchange of 0.8 s or more. |
+| Contracting and dealing level 1 | 12.9 | 3.7, 6.9 | Twelve meetings. |
+| Level 1's two sweeps | 13.3 | 8.5, 10.8 | Its own trips. Even the quickest took 6.4 s. |
+| Measuring that, and coming down | 9.2 | 2.4, 3.8 | Meetings. |
+| Connecting | 16.5 | 2.7, 5.5 | An exchange of 2.2 GB took 5.3 s, and the last 22,730 moves 5.2. |
+
+A meeting took about 0.45 s there, and a small exchange 0.9. Four changes followed. **None of them had been timed on many machines when this was written.**
+
+- A worker had 371 of level 1's vertices in flight, which made one block, so each read and commit waited for the last. Lanes are now opened by links too. The same number of vertices is in flight.
+- Three of the five slowest in the first sweep had been the slowest to withdraw. So the parts are judged once before that sweep.
+- Partitions then changed hands five more times, for 0.7 to 1.5 s each by the estimate, which is about what it takes to fetch them. A large run now waits for 10 s of work before it judges again.
+- A worker that had waited 8 s slept for half a second at a time, and the next meeting waited for it. Among 512 it now sleeps for 128 ms at most. Mail of up to 128 KiB travels with the arrival, where it was 32.
+
+To store each edge once, for both of its ends to read, would halve the deposit. By arithmetic a worker would then read eight times its share, which costs a slow machine as much. It was not built.
+
+Level 0 now leaves level 1 a little more to gain. In one local run of 32 workers that was enough for a third level, which took a third of the time and gained 0.0003. So a level must now gain 5% and not 3%, by its share of the edges.
+
+## On one machine
+
+These are 30 million edges from `tools/plm/skewed.py`, on which the rules were chosen, and 32 cores that ran nothing else. They are single runs in turn, with 16 workers.
+
+| Seconds | Dealing | Level 0 | Contracting | Above and back | Connecting | All | Records read | Modularity |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Before | 0.84, 0.82 | 1.86, 1.82 | 0.41, 0.32 | 0.41, 0.40 | 0.71, 0.59 | 4.22, 3.95 | 230 M | 0.6271 |
+| With the first search for roots, and small pages | 0.75 | 1.47 | 0.37 | 0.43 | 0.51 | 3.52 | 125 M | 0.6271 |
+| The same with 24 workers | 0.76 | 1.29 | 0.34 | 0.45 | 0.55 | 3.38 | 126 M | 0.6271 |
+| PLM, three times | | | | | | 2.92, 3.00, 2.86 | | 0.6249 to 0.6258 |
+
+`--from` with a tenth of the edges new took 2.33 s in that build, which is 66% of a fresh run, and the aim is half. Dealing and connecting alone are a third of a fresh run, so a quicker fresh run puts that aim further off.
+
+On four crowded cores the clustering's CPU time fell from 72 to 40 s, once each. Large pages for `malloc` took 4 to 15% off the user time in four pairs of runs there, with the nodes' included. Blocks of 20,000 links showed no gain.
+
+One test failed once. Two parts resumed a run at its last stage, and the first finished before the second's worker had joined. The last stage now waits up to 10 s from a worker's start for a part that holds its place.
