@@ -54,7 +54,7 @@ not entered looks empty. But it took fewer sweeps. Near ties go to the largest c
 A label of zero means blank, so nobody may join vertex 0 in that sweep. The records are as they were, so the stored runs of earlier releases go on, and a resumed sweep finds from the labels who is left.
 
 **The lead** is how far the best community's score exceeds the weight to any other. A call used to be a bit, and nearly every hub was called in every sweep. Now it is an amount, and they are summed.
-Small graphs keep the old rule. With a rule between the two, `leiden` on astro-ph fell from 0.7427 to 0.7404 in four runs each.
+Small graphs keep the old rule. With a rule between the two, `leiden` on astro-ph fell from 0.7427 to 0.7404 in four runs each. That may have been chance, since six runs with the old rule then gave 0.7414.
 
 ## Passes in which nothing moves
 
