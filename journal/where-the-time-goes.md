@@ -78,3 +78,27 @@ This draw lost 15 to 18% of its time, and one machine 67%. Each row is one run o
 
 Stewards now have their workers' shares, and the client, the relay, the sequencer and `louvain` have been changed for the waits above. On one machine the cores are full, so waits and the slowest machines do not show.
 Do stewards gain on 64 machines, with which window, and what is waited for then, under `moves`, `bounded`, large calls and `louvain`?
+
+### A third look, on the worst draw yet
+
+A quarter of all time was stolen, and seven machines lost over half. A bare datagram beside the load took 12 ms, and 125 ms for the slowest 1%. Each row is one run on 128 million records, of 12 to 36 s, and none had a violation.
+
+| Build | Window | M moves/s | Move p50 / p99, ms | Queue, lock, post, commit | Longest wait, s | Cores | Bytes a move | Maps |
+| --- | --: | --: | --- | --- | --: | --: | --: | --: |
+| `66003892` | 2,048 | 2.89 | 219 / 755 | 66, 55, 65, 59 | 2.6 | 149 | 986 | 2 |
+| The same without stewards | 2,048 | 2.70 | 232 / 835 | 1, 46, 73, 142 | 3.4 | 175 | 1,142 | 2 |
+| `66003892` | 4,096 | 1.67 | 881 / 2,198 | **729**, 101, 59, 83 | 4.4 | 130 | 963 | 3 |
+| `66a5396a` | 2,048 | 1.46 | 338 / 2,097 | 169, 53, 97, 212 | 5.5 | 139 | 1,110 | 11 |
+| `66003892`, `bounded` | 2,048 | 1.37 | 499 / 1,099 | **301**, 80, 60, 91 | 2.4 | 134 | 1,242 | 2 |
+| `66003892`, with the sweeps below | 1,024 | 2.14 | 150 / 371 | 4, 24, 56, 73 | 1.9 | 141 | 977 | 2 |
+
+- **The stewards were still held to too small a share.** The first run was flat at 2.3 million for 7 s, and then made 3.3 to 3.9. The 512 loaders still counted as busy, and a move's load was counted nearly twice.
+  With the larger window a steward handed updates back, which kept its workers busy, and so its share small, for good.
+- **Fewer packets gain, even with a small window.** The relay's writes a second took turns of 3 s, three each. With 2,000 the cluster made 2.2 to 2.6 million, with 3,500 2.0 to 2.6, with 7,000 1.9 to 2.0, and with 14,000 1.8 to 1.9.
+  The guess had been that quicker sweeps would shorten the trips. But the tunnel's threads woke 15,000 times a second, and waited for a core five times as long as they ran.
+- `louvain` of 125 million vertices took 109 s, with 6.6 billion reads.
+
+## A power cut
+
+Killing a process leaves its unsynced writes in the kernel, so one machine cannot show that the redo log syncs what it says. Does a cluster of five machines come back by itself, with all that `sync` confirmed, when all lose those writes at once?
+Five small machines and one for the client are enough.
