@@ -98,7 +98,10 @@ A quarter of all time was stolen, and seven machines lost over half. A bare data
   The guess had been that quicker sweeps would shorten the trips. But the tunnel's threads woke 15,000 times a second, and waited for a core five times as long as they ran.
 - `louvain` of 125 million vertices took 109 s, with 6.6 billion reads.
 
-## A power cut
+## The customer's load
 
-Killing a process leaves its unsynced writes in the kernel, so one machine cannot show that the redo log syncs what it says. Does a cluster of five machines come back by itself, with all that `sync` confirmed, when all lose those writes at once?
-Five small machines and one for the client are enough.
+The shares have been mended, and the relay has changed. Only the full size can answer these.
+
+1. With 2 billion records and for five minutes, what do the defaults make, beside a short run of 3f631199? Where does the time go?
+2. How long do others wait when a member is frozen at that load, when workers are paused and killed, and when the sequencer's machine and another are destroyed? How long does the rebuild take?
+3. Which budget of writes is best for the relay, and what do `bounded`, large calls and `louvain` make?
