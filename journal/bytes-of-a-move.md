@@ -48,3 +48,25 @@ The last two captures were put through both packers again, and the best of five 
 
 So it trades 2 to 4% of the bytes for two thirds of packing's CPU. If the tunnel between 64 machines costs 25 ns a byte, that is a small gain there too.
 On five nodes of a quiet machine, a relayed move under TLS took 573, 574 and 585 bytes against 571, 566 and 581, and the CPU could not be told apart.
+
+## On 64 machines, the rest was copies
+
+One machine's load on local nodes took 540 bytes a move, so framing could not be the answer. We then captured 0.4 s of one of 64 real machines, in a run with stewards that made 2.14 million moves a second at 977 bytes each.
+That machine's own moves were not counted, so each kind is given as its share of the bytes that are not zero, and as that share of 977.
+
+| | Share | Bytes a move |
+| --- | --: | --: |
+| Records, on the first trip | 45% | 440 |
+| **Copies of late posts** | **27%** | **265** |
+| Posts | 13% | 130 |
+| Later trips of reads, both ways | 6% | 55 |
+| Locks, both ways | 5% | 45 |
+| Requests for records | 3% | 30 |
+| Names of queues, cuts, probes and echoes | under 1% | 10 |
+
+A fifth of the posts were copied, each to five partners. **And 53% of the copies' bytes had been sent on the same link before.** A batch first copies the posts of those that have been late, and then adds the stragglers.
+Its second request repeated all that the first had yet to be answered for, in case that was lost. On one machine the first has long been answered by then, so local runs showed 24 bytes of copies.
+
+A request now has only the new copies, and counts only if the partner has confirmed all before them. After a loss they are sent again, once nothing is under way to that partner. By the capture that saves about 140 bytes a move.
+
+The packets there were nearly all the sweeps' and their responses. TCP's bare acknowledgements were 7% of what the machine sent, writes between sweeps about 6%, and it sent 13 of 76,000 packets again.
