@@ -6,7 +6,7 @@
 use crate::model::ids::{BatchNumber, TableId, WriterId};
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::table::Place;
-use crate::model::update::{Action, Span};
+use crate::model::update::{Action, BATCH_STEPS, Span};
 use farline_verbs::LINE_BYTES;
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -24,6 +24,7 @@ pub const UNTAKEN_RULING_BYTES_MAX: usize = BATCHES_IN_FLIGHT * RULING_BYTES_MAX
 /// Rulings that have been taken make way for the next one. If they come to more than this, they are let go at once.
 pub const TAKEN_RULING_BYTES_MAX: usize = 2 << 10;
 
+const _: () = assert!(2 * BATCH_STEPS <= BOUNDED_STEPS_MAX);
 const _: () = assert!(ruling_bytes(32, FETCHES_MAX) <= RULING_BYTES_MAX);
 
 /// The most that a ruling takes which has so many bits and values.

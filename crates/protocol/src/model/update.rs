@@ -15,9 +15,8 @@ pub const STEPS_MAX: usize = 1 << 17;
 
 /// A batch takes no further update once it has this many steps. In the combiner, that bounds the outcomes
 /// in a cut, and how long the node's thread is away from its applier.
-const BATCH_STEPS: usize = 1 << 15;
-const _: () =
-    assert!(2 * BATCH_STEPS <= STEPS_MAX && 2 * BATCH_STEPS <= crate::model::bounded::BOUNDED_STEPS_MAX);
+pub(crate) const BATCH_STEPS: usize = 1 << 15;
+const _: () = assert!(2 * BATCH_STEPS <= STEPS_MAX);
 
 /// How far [`is_a_race`] looks for conditions, so that it takes linear time.
 const RACE_STEPS_MAX: usize = 8;
