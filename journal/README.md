@@ -81,11 +81,26 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [going-round-on-64-machines.md](going-round-on-64-machines.md): what that makes on 64 machines and on one, and where the time now goes.
 - [a-second-look-costs-a-failover.md](a-second-look-costs-a-failover.md): how the further places slowed a failover among 2,000 clients.
 - [packing-under-tls.md](packing-under-tls.md): fewer bytes between machines, and what their lengths show.
-- [held-writes.md](held-writes.md): a relay that holds its writes to a slow agent, which has yet to show a gain.
+- [held-writes.md](held-writes.md): a relay that held its writes to a slow agent, and showed no gain.
 - [large-calls.md](large-calls.md): measuring a worker that makes one call at a time.
 - [reads-in-columns.md](reads-in-columns.md): the client's reads as columns, and why a move gained little by it.
 - [redo-log.md](redo-log.md): chunks, chains and their format.
 - [durable.md](durable.md): receipts, `durable`, and the simulator's disks.
+- [bulk.md](bulk.md): a lower class for bulk.
+- [bytes-of-a-move.md](bytes-of-a-move.md): the bytes of a move, by kind.
+- [changed-fault-tests.md](changed-fault-tests.md): are the fault tests as strict as they were?
+- [coming-back.md](coming-back.md): coming back from the redo logs.
+- [fewer-meetings.md](fewer-meetings.md): the job with fewer meetings, sweeps and reads.
+- [loading.md](loading.md): loading a large table, and the writers' shares.
+- [local-links.md](local-links.md): reaching the relay through shared memory.
+- [looking-ahead.md](looking-ahead.md): taking the arbiter's work out of the cut.
+- [overlapping-cuts.md](overlapping-cuts.md): cuts that overlap, and acknowledgements that are pushed.
+- [power-cuts.md](power-cuts.md): power cuts on five machines.
+- [stopping-with-a-log.md](stopping-with-a-log.md): `sync`, clients that are left behind, and stops.
+- [trios.md](trios.md): few trios of replicas.
+- [two-lock-words.md](two-lock-words.md): a lock is any two of three words.
+- [waits-in-the-client.md](waits-in-the-client.md): the waits in the client.
+- [where-the-time-goes.md](where-the-time-goes.md): where the time goes on 64 machines.
 - [missing-posts.md](missing-posts.md): telling a missing post from none.
 - [turns-for-transactions.md](turns-for-transactions.md): turns for transactions that keep losing.
 - [handles-rounds-and-inputs.md](handles-rounds-and-inputs.md): handles, rounds and inputs: a group is told, and does not guess.
