@@ -66,11 +66,22 @@ fn ask(client: &mut Client, stored: &Configuration, order: Option<&Order>) -> Op
 /// How the cluster stands, if its nodes keep redo logs and have found that it cannot go on from their memory.
 pub fn prospect(cluster: &str) -> Option<Prospect> {
     ask(&mut rpc::open_without_map(cluster).ok()?, &stored(cluster).ok()?, None)
+        .filter(|it| !it.is_without_logs)
 }
 
 /// Fails if the cluster may yet come back from its redo logs, which a new cluster would delete.
 pub(crate) fn require_no_prospect(cluster: &str) -> Result<()> {
-    prospect(cluster).map_or(Ok(()), |it| {
+    let started = Instant::now();
+    let settled = loop {
+        match prospect(cluster) {
+            // The disks may turn out to have no logs.
+            Some(it) if it.phase == Phase::Reading && started.elapsed() < PATIENCE => {
+                std::thread::sleep(ASKING_INTERVAL)
+            }
+            other => break other,
+        }
+    };
+    settled.map_or(Ok(()), |it| {
         Err(Error::Invalid(format!(
             "the nodes' redo logs may have later updates than any checkpoint, so nothing was restored ({}); \
              `farline status` says how the cluster comes back from them, and a forced restore can then replace its tables",

@@ -365,6 +365,57 @@ fn a_restore_leaves_alone_the_logs_of_a_local_cluster_that_waits_for_an_operator
 }
 
 #[test]
+fn a_checkpoint_keeps_the_logs_from_coming_back_by_themselves_only_if_it_has_later_updates() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+    let run = |steps: &[&str]| steps.iter().fold(String::new(), |_, it| succeed(&mut farline(it)));
+    let copy = |from: &str, to: &str| {
+        for node in 0..3 {
+            let [from, to] = [from, to].map(|name| sandbox.path(&format!("c/data/node-{node}/{name}")));
+            let _there_may_be_none = fs::remove_dir_all(&to);
+            succeed(Command::new("cp").arg("-a").args([from, to]));
+        }
+    };
+    let cut_power = || {
+        let pids = sandbox.processes();
+        [Signal::STOP, Signal::KILL].into_iter().for_each(|it| pids.iter().for_each(|&pid| signal(pid, it)));
+        wait_until("they have ended", || sandbox.processes().is_empty());
+    };
+    run(&["up --nodes 3", "table create t --records 9 a:u64", "update t 7.a=1", "sync", "checkpoint"]);
+    cut_power();
+    run(&["up --nodes 3", "update t 7.a=2", "sync"]);
+    sandbox.processes().into_iter().for_each(stop);
+    copy("redo", "as-if-stuck");
+    sandbox.processes().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    run(&["update t 7.a=3"]);
+    let name = json(&mut farline("checkpoint"))["name"].as_str().unwrap().to_owned();
+    cut_power();
+    copy("as-if-stuck", "redo");
+    let restore = format!("restore --force --checkpoint {name}");
+    fail(&mut farline("up --nodes 3"), &restore);
+    assert_eq!(run(&["recover", &restore, "get t 7"]).trim(), "7: a=3");
+    cut_power();
+    assert_eq!(run(&["up --nodes 3", "get t 7"]).trim(), "7: a=3");
+    run(&["down --discard-checkpoints"]);
+}
+
+#[test]
+fn logs_from_before_a_time_without_any_do_not_come_back_by_themselves() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+    let logged = ["up --nodes 3", "table create t --records 9 a:u64", "update t 7.a=1", "sync", "stop"];
+    let unlogged = ["up --nodes 3 --redo off", "restore", "update t 7.a=2", "stop"];
+    logged.into_iter().chain(unlogged).for_each(|it| _ = succeed(&mut farline(it)));
+    fs::remove_dir_all(sandbox.path("c/register")).unwrap();
+    fail(&mut farline("up --nodes 3"), "may have gone on without these redo logs");
+    for arguments in ["down", "up --nodes 3", "restore --checkpoint newest"] {
+        succeed(&mut farline(arguments));
+    }
+    assert_eq!(succeed(&mut farline("get t 7")).trim(), "7: a=2");
+    succeed(&mut farline("down --discard-checkpoints"));
+}
+
+#[test]
 fn a_salvage_goes_on_without_three_disks_and_its_losses_outlast_a_power_cut() {
     let mut logged = Logged::start(5);
     logged.confirm_a_total();

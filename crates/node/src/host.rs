@@ -10,7 +10,7 @@ use crate::map_note::MapNote;
 use crate::metrics::Metrics;
 use crate::packets::PacketCounter;
 use crate::prefaulter::Prefaulter;
-use crate::redo::RedoLog;
+use crate::redo::{RedoLog, pass_over_unused_log};
 use crate::termination::Termination;
 use crate::thread_pool::Threads;
 use crate::trailing_log::TrailingLog;
@@ -110,7 +110,10 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let id = NodeId(getrandom::u64().map_err(anyhow::Error::msg)?);
     let checkpoint_store =
         CheckpointStore::new(cluster.clone(), id, options.data.as_deref(), options.scheduling)?;
+    settings.saved_changes =
+        options.data.as_deref().map(crate::checkpoint_store::saved_changes).unwrap_or_default();
     let waker = Waker::new()?;
+    options.data.iter().for_each(|data| pass_over_unused_log(data, options.redo.as_deref()));
     let start_log = |(path, sizes)| {
         RedoLog::start(path, options.data.as_deref(), Writer::new(sizes, DiskId(id.0)), waker.clone())
     };
@@ -363,7 +366,7 @@ impl Host {
             Effect::Release(region) => self.prefaulter.release(region),
             Effect::Scan(command, scan) => self.checkpoint_store.scan(command, scan),
             Effect::Job(rpc, id, job) => {
-                let progress = self.checkpoint_store.progress(id, job, self.node.present());
+                let progress = self.checkpoint_store.progress(id, job, &self.node);
                 self.respond(rpc, &message::encode(&Response::Job(progress)));
             }
             Effect::Exit => return ControlFlow::Break(()),

@@ -34,7 +34,13 @@ impl Found {
         let survey = redo::survey(&mut platter).expect("a platter by itself never fails");
         let reaches = survey.reaches(origin);
         let label = Label::read(&mut platter).ok();
-        let blank = || Label { disk: DiskId(0), seal: History::FIRST, receipt: None, holders: Vec::new() };
+        let blank = || Label {
+            disk: DiskId(0),
+            seal: History::FIRST,
+            receipt: None,
+            holders: Vec::new(),
+            is_passed_over: false,
+        };
         let stock = label.clone().unwrap_or_else(blank).stock(Some(survey.holdings()));
         Found { address, label, platter, survey, stock, reaches }
     }

@@ -187,6 +187,8 @@ fn fill(
     jobs::try_jobs(client, "tidying", forgetting, observe)?;
     client.command(Command::Restored(sources.state, names))?;
     saved::record_restore(client, sources.state);
+    // Until the logs have the tables, a power cut would bring back half a restore, which must be run again.
+    let _there_may_be_no_log = client.sync();
     Ok(sources.into())
 }
 

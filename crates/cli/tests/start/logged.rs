@@ -100,3 +100,20 @@ fn after_a_power_cut_only_a_forced_restore_gives_the_logs_up() {
     succeed(&mut machines.farline(1, &format!("{restore} --force")));
     machines.await_output("get graph 7", "7: label=42");
 }
+
+#[test]
+fn after_a_power_cut_without_logs_nodes_that_keep_one_are_restored_as_any_others() {
+    let machines = serving();
+    assert!(stop(&machines, "stop --checkpoint"));
+    start_with(&machines, "off");
+    machines.await_output("get graph 7", "7: label=42");
+    for arguments in ["update graph 7.label=43", "checkpoint"] {
+        succeed(&mut machines.farline(1, arguments));
+    }
+    machines.processes_with("\0node\0").into_iter().for_each(crate::common::stop);
+    (0..3).for_each(|machine| machines.power_off(machine));
+    start_with(&machines, "on");
+    machines.await_output("status", "farline restore");
+    succeed(&mut machines.farline(1, "restore --checkpoint newest --confirm-ended"));
+    machines.await_output("get graph 7", "7: label=43");
+}

@@ -13,7 +13,7 @@ use crate::predecessor;
 use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
-use farline_protocol::model::ids::{JobId, NodeId};
+use farline_protocol::model::ids::{CutNumber, JobId, NodeId};
 use farline_protocol::model::job::{FileSystemId, Folder, JobResult, Present, Retention, Saved, StateId};
 use rustix::fs::Mode;
 use std::collections::BTreeSet;
@@ -163,8 +163,8 @@ impl DataDirectory {
         let origins = state.origins(restored_from, lineage);
         let earlier_origins = Vec::from_iter(origins.iter().copied().filter(|&it| Some(it) != restored_from));
         // Some nodes may have dropped out since it was marked.
-        let marked @ Mark { is_scheduled, .. } = Mark::read(&folder);
-        let mark = Mark { copies, is_scheduled, uncounted: uncounted.to_vec(), earlier_origins };
+        let marked @ Mark { is_scheduled, last_change, .. } = Mark::read(&folder);
+        let mark = Mark { copies, is_scheduled, last_change, uncounted: uncounted.to_vec(), earlier_origins };
         if mark != marked {
             self.confirm(state, &mark)?;
         }
@@ -307,6 +307,12 @@ pub fn confirmed_checkpoints(directory: &Path) -> Result<impl Iterator<Item = St
     Ok(folders(directory)?.into_iter().filter(|(_, folder)| is_confirmed(folder)).map(|(state, _)| state))
 }
 
+/// The same, each with the last cut that had changed anything, as far as that is known.
+pub fn saved_changes(directory: &Path) -> Vec<(StateId, CutNumber)> {
+    let folders = folders(directory).unwrap_or_default().into_iter();
+    folders.filter_map(|(state, folder)| Some((state, Mark::read(&folder).last_change?))).collect()
+}
+
 /// Removes every checkpoint from a data directory, and nothing else. It fails if a node is using that.
 pub fn remove_checkpoints(directory: &Path) -> Result<()> {
     let handle = match File::open(directory) {
@@ -357,7 +363,7 @@ pub fn list(
             {
                 contents.tables.clear();
             }
-            let Mark { copies, is_scheduled, uncounted, earlier_origins } = Mark::read(&path);
+            let Mark { copies, is_scheduled, uncounted, earlier_origins, .. } = Mark::read(&path);
             found.push(Folder {
                 bytes: bytes_of(&path),
                 unix_milliseconds: time_of(state, &path),

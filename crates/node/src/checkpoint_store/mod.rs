@@ -15,7 +15,7 @@ mod save;
 mod schedule;
 mod sequel;
 
-pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints};
+pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints, saved_changes};
 pub use schedule::Scheduling;
 
 use crate::whereabouts::Whereabouts;
@@ -26,6 +26,7 @@ use farline_protocol::model::job::{
     AT_A_LIMIT, Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saved, Saving, ScanCommand, StateId,
     UNKNOWN_JOB,
 };
+use farline_protocol::node::Node;
 use farline_protocol::node::Scan;
 use farline_protocol::timing::STANDSTILL_MAX;
 use folders::DataDirectory;
@@ -173,7 +174,8 @@ impl CheckpointStore {
     }
 
     /// How a job is going, after starting `job` if the id is new.
-    pub fn progress(&mut self, id: JobId, job: Option<Job>, present: Option<Present>) -> Progress {
+    pub fn progress(&mut self, id: JobId, job: Option<Job>, node: &Node) -> Progress {
+        let (present, last_change) = (node.present(), node.last_change());
         let done = Progress::Over(Ok(JobResult::Done));
         if job == Some(Job::HoldSchedule) {
             let must_wait =
@@ -199,7 +201,9 @@ impl CheckpointStore {
                         bail!(NO_DATA_DIRECTORY);
                     }
                     Job::Confirm { state, copies, is_scheduled } => {
-                        required(data)?.confirm(state, &Mark { copies, is_scheduled, ..Mark::default() })?;
+                        let last_change = last_change.map(|cut| cut.min(state.cut));
+                        required(data)?
+                            .confirm(state, &Mark { copies, is_scheduled, last_change, ..Mark::default() })?;
                         schedule.timetable().note_checkpoint(Instant::now());
                     }
                     Job::HoldSchedule | Job::ReleaseSchedule | Job::Reserve(_) => {}

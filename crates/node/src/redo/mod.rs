@@ -7,7 +7,7 @@ pub use directory::RedoDirectory;
 pub use held::HeldFiles;
 
 use anyhow::{Context, Result};
-use farline_protocol::redo::{Feed, Files, LABEL, Parcel, Report, Writer};
+use farline_protocol::redo::{Feed, Files, LABEL, Label, Parcel, Report, Writer};
 use farline_transport::Waker;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -34,6 +34,17 @@ pub fn remove_redo_log(data: &Path, is_discarded: bool) -> Result<()> {
         let _it_may_have_other_files = std::fs::remove_dir(path);
     }
     Ok(())
+}
+
+/// P10: marks any log in the `data` directory that is not the one `in_use`, so that it will not pass for the last.
+pub fn pass_over_unused_log(data: &Path, in_use: Option<&Path>) {
+    let Ok(path) = data.join(REDO_FOLDER).canonicalize() else { return };
+    if in_use.and_then(|it| it.canonicalize().ok()).as_ref() != Some(&path)
+        && let Err(error) =
+            RedoDirectory::take(&path, Some(data)).and_then(|mut it| Ok(Label::pass_over(&mut it)?))
+    {
+        tracing::warn!("cannot mark the unused redo log in {}, so remove it: {error:#}", path.display());
+    }
 }
 
 /// The feed bounds what its parcels take, and there is a report only when something has changed.

@@ -46,6 +46,8 @@ pub struct Stock {
     pub receipt: Option<Arc<Receipt>>,
     /// The last few processes that have had it, the present one last. P1: the others have ended.
     pub holders: Vec<NodeId>,
+    /// Whether a node has run without it since.
+    pub is_passed_over: bool,
     /// What it reaches, once all its files have been read.
     pub holdings: Option<Vec<Holding>>,
 }

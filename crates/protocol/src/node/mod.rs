@@ -259,6 +259,11 @@ impl Node {
         Some(self.replica.metadata()?.present((map.cluster, map.history, map.epoch), u64::MAX))
     }
 
+    /// The last cut that it knows to have changed anything.
+    pub fn last_change(&self) -> Option<crate::model::ids::CutNumber> {
+        self.replica.life().map(|(_, cut)| cut)
+    }
+
     /// Whether it has been waiting for other nodes for longer than a change of map takes.
     pub fn is_held_up(&self) -> bool {
         self.reconfig.is_held_up(self.shared.clock.now)

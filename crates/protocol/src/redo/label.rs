@@ -45,6 +45,9 @@ pub struct Label {
     pub receipt: Option<Arc<Receipt>>,
     /// The last few processes that have had the disk, the present one last. P1: the others have ended.
     pub holders: Vec<NodeId>,
+    /// P10: whether a node has run beside it without using it, since it took its receipt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_passed_over: bool,
 }
 
 /// Why a disk has no label.
@@ -94,8 +97,19 @@ impl Label {
 
     /// What a recovery is told of a disk with this label.
     pub fn stock(&self, holdings: Option<Vec<Holding>>) -> Stock {
-        let Label { disk, seal, receipt, holders } = self.clone();
-        Stock { disk, seal, receipt, holders, holdings }
+        let Label { disk, seal, receipt, holders, is_passed_over } = self.clone();
+        Stock { disk, seal, receipt, holders, is_passed_over, holdings }
+    }
+
+    /// Notes that a node is about to run without the log which these files are, if they are one.
+    pub fn pass_over(files: &mut dyn Files) -> io::Result<()> {
+        match Label::read(files) {
+            Ok(label) if !label.is_passed_over => {
+                replace(&Label { is_passed_over: true, ..label }.encode(), files)
+            }
+            Err(Unlabelled::Unreadable(error)) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Whether it may take this receipt in the place of its own. One of another cluster means that its own is given up.
@@ -110,7 +124,7 @@ impl Label {
 
     fn with(&self, receipt: &Arc<Receipt>) -> Label {
         let seal = if self.is_of_another_cluster(receipt) { History::FIRST } else { self.seal };
-        Label { seal, receipt: Some(Arc::clone(receipt)), ..self.clone() }
+        Label { seal, receipt: Some(Arc::clone(receipt)), is_passed_over: false, ..self.clone() }
     }
 }
 
@@ -247,7 +261,13 @@ impl Labeller {
                 if matches!(reason, Unlabelled::Damaged) {
                     tracing::warn!("the disk takes a new id, since its label is damaged");
                 }
-                Label { disk: self.drawn, seal: History::FIRST, receipt: None, holders: Vec::new() }
+                Label {
+                    disk: self.drawn,
+                    seal: History::FIRST,
+                    receipt: None,
+                    holders: Vec::new(),
+                    is_passed_over: false,
+                }
             }
             Err(reason) => return Err(reason.to_string()),
         };
@@ -332,6 +352,7 @@ mod tests {
             seal: history,
             receipt: Some(Arc::new(receipt)),
             holders: vec![NodeId(3), NodeId(4)],
+            is_passed_over: false,
         }
     }
 

@@ -3,6 +3,7 @@
 use crate::map::{Map, Member};
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
+use crate::model::job::StateId;
 use crate::model::reach::Origin;
 use crate::model::receipt::Receipt;
 use crate::model::stock::Stock;
@@ -76,6 +77,8 @@ pub struct Attendance {
     pub sealed: Epoch,
     /// What its disk last said that it has.
     pub stock: Option<Arc<Stock>>,
+    /// The checkpoints that it had when it started, each with the last cut that had changed anything.
+    pub saved_changes: Vec<(StateId, CutNumber)>,
     /// What has come of the step, once that is over.
     pub result: Option<StepResult>,
 }
@@ -127,6 +130,8 @@ pub enum Phase {
 /// How a cluster stands that has lost its memory, or a part of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prospect {
+    /// Whether no disk that has been found has a log of the cluster, which may have kept none.
+    pub is_without_logs: bool,
     /// How far it has come.
     pub phase: Phase,
     /// What is happening, or what it waits for, in a sentence.

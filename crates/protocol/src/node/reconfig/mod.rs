@@ -116,7 +116,7 @@ impl Reconfiguration {
         Reconfiguration {
             bootstrap: Bootstrap::new(settings),
             store: ConfigStore::default(),
-            comeback: Default::default(),
+            comeback: comeback::Comeback::new(settings),
             custody: Custody::default(),
             continuity: Continuity::default(),
             predecessor: settings.predecessor,

@@ -1,6 +1,7 @@
 //! How far one node has come in a recovery, and what its disk has said.
 
-use crate::model::ids::Epoch;
+use crate::model::ids::{CutNumber, Epoch};
+use crate::model::job::StateId;
 use crate::model::stock::Stock;
 use crate::node::context::Shared;
 use crate::redo::Errand;
@@ -17,6 +18,8 @@ pub struct Attending {
     pub last: Option<(StepResult, Option<Arc<Stock>>)>,
     /// Itself, once it has given up the records that it had as a member of this cluster.
     pub ended_in: Option<u64>,
+    /// As its settings say.
+    pub saved_changes: Vec<(StateId, CutNumber)>,
 }
 
 impl Attending {

@@ -19,6 +19,10 @@ impl Findings<'_> {
         ];
         let way = orders.iter().find_map(|order| Some((order, self.verdict(Some(order)).ok()?)));
         Prospect {
+            // A disk that cannot be read may have one.
+            is_without_logs: self.map.is_some()
+                && self.receipts().next().is_none()
+                && self.present.iter().all(|it| it.has_succeeded()),
             phase: Phase::Waiting,
             reason,
             missing,

@@ -2,6 +2,7 @@
 
 use crate::map::{COPIES, Configuration, Map, Member, machines};
 use crate::model::ids::{CutNumber, MemberIndex, NodeId};
+use crate::model::job::StateId;
 use crate::model::reach::Origin;
 use crate::model::receipt::{Claim, Enrolled, Receipt, ReceiptNumber, Roll};
 use crate::model::stock::Stock;
@@ -105,14 +106,18 @@ impl<'a> Findings<'a> {
         Vec::from_iter(BTreeSet::from_iter(members.map(|it| it.address).chain(disks.map(|it| it.address))))
     }
 
-    /// The newest receipt of the stored map's cluster. Without a map, the disks must agree on whose they are.
-    pub fn receipt(&self) -> Result<&Arc<Receipt>, String> {
+    /// Those that may be of the cluster which is to come back.
+    pub fn receipts(&self) -> impl Iterator<Item = &Arc<Receipt>> {
         let is_ours = |receipt: &&Arc<Receipt>| match self.map {
             Some(map) => receipt.line().any(|(origin, _)| origin.cluster == map.cluster),
             None => !self.stored.begins_without(receipt.made_in().cluster),
         };
-        let receipts = self.stocks.iter().filter_map(|stock| stock.receipt.as_ref());
-        let origins = BTreeSet::from_iter(receipts.filter(is_ours).map(|receipt| receipt.origin));
+        self.stocks.iter().filter_map(|stock| stock.receipt.as_ref()).filter(is_ours)
+    }
+
+    /// The newest receipt of the stored map's cluster. Without a map, the disks must agree on whose they are.
+    pub fn receipt(&self) -> Result<&Arc<Receipt>, String> {
+        let origins = BTreeSet::from_iter(self.receipts().map(|receipt| receipt.origin));
         let proof = Proof(&self.stocks);
         let mut receipts = Vec::from_iter(origins.iter().filter_map(|&origin| proof.newest_receipt(origin)));
         if receipts.len() > 1 {
@@ -173,10 +178,29 @@ impl<'a> Findings<'a> {
                 "the disks are a minute or more behind the members, so a salvage may keep more".into()
             );
         }
+        if let Some(checkpoint) = self.checkpoint_beyond(&receipt, cut).filter(|_| order.is_none()) {
+            return Err(format!(
+                "checkpoint {checkpoint} has later updates than the redo logs; after `farline recover`, \
+                 `farline restore --force --checkpoint {checkpoint}` brings those back"
+            ));
+        }
         let absent = receipt.roll.disks().iter().filter(|it| !self.is_found(it)).map(|it| &it.machine);
         let are_few_absent = BTreeSet::from_iter(absent).len() < COPIES;
         let is_proven = cut >= receipt.claim.cut && (proof.vouches_for(&receipt) || are_few_absent);
         Ok(Verdict { receipt, rolls, state, shard_count, is_proven })
+    }
+
+    /// P16: the last checkpoint of the receipt's cluster, if that has changes after `cut`. The logs were stuck or off then.
+    fn checkpoint_beyond(&self, receipt: &Receipt, cut: Option<CutNumber>) -> Option<StateId> {
+        let saved = self.present.iter().flat_map(|it| &it.saved_changes);
+        let later = saved.filter(|it| it.0.is_of_cluster(receipt.made_in().cluster) && Some(it.1) > cut);
+        later.map(|it| it.0).max_by_key(|it| it.cut)
+    }
+
+    /// P10: whether the store has gone back, or else the logs are from before a time without any. Nothing here tells which.
+    fn may_be_outdated(&self) -> bool {
+        let has_sign = self.stored.stopped.is_some() || self.stocks.iter().any(|it| it.is_passed_over);
+        has_sign && self.map.is_none() && !self.stored.awaits_redo_logs()
     }
 
     /// P10: going back may undo acknowledged updates, so it happens by itself only if nobody can still have them.
@@ -185,12 +209,9 @@ impl<'a> Findings<'a> {
         let missing = self.missing(&[&receipt.roll][usize::from(self.is_map_current(receipt))..]);
         match (&living[..], &missing[..]) {
             _ if !Rule::P10.holds() => Ok(()),
-            // Either the store has gone back, or the logs are from before a time without any.
-            _ if self.stored.map().is_none() && self.stored.stopped.as_ref().is_some_and(|it| !it.is_in_log) => Err(
-                "the configuration store names a stop that knows nothing of these redo logs; if that stop came later, \
-                 empty their folders and start the nodes again"
-                    .into(),
-            ),
+            _ if self.may_be_outdated() => Err("the cluster may have gone on without these redo logs, since the \
+                 configuration store does not know them; if it has, empty their folders, start the nodes again, and restore"
+                .into()),
             ([], []) => {
                 self.stored.trouble().filter(|_| !self.stored.displaced.is_empty()).map_or(Ok(()), Err)
             }

@@ -196,7 +196,7 @@ fn a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log() {
     };
     story.rig.configuration.given_up[0].cluster ^= 1;
     story.reboot(&ALL);
-    assert!(story.await_operator().reason.contains("names a stop"));
+    assert!(story.await_operator().reason.contains("may have gone on without"));
     story.order(&[], Order::default());
     assert!(story.await_comeback() >= durable);
     story.update(1);
