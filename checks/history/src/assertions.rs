@@ -123,7 +123,11 @@ fn weigh(history: &History) -> Result<Evidence, String> {
     let (mut authors, mut reads) = (HashMap::default(), Vec::new());
     for (id, operation) in numbered(history) {
         match (&operation.request, &operation.ending) {
-            (Request::Update { additions, .. }, _) => {
+            (Request::Update { additions, .. }, ending) => {
+                // What it has fetched is evidence too, and after a power cut no read follows.
+                if let (Some((ended, Reply::Committed)), Some(seen)) = (ending, history.fetched.get(&id)) {
+                    reads.push((*ended, id, operation.started, seen));
+                }
                 for &(cell, bit) in additions {
                     let is_new = authors.insert((cell, bit), id).is_none();
                     assert!(is_new && bit.is_power_of_two(), "update {} does not add a bit of its own", id.0);

@@ -81,6 +81,19 @@ fn a_read_that_goes_back_on_an_earlier_read() {
 }
 
 #[test]
+fn a_fetch_of_an_update_that_was_refused_and_not_just_unanswered() {
+    catches("ended as Refused", |story, faulty| {
+        let first = story.send(&[Condition::Equal(Y, 1); 1][..usize::from(faulty)], &[(X, 1)]);
+        let second = story.send(&[], &[(X, 2)]);
+        story.history.fetched(second, X, 1);
+        story.end(second, Committed);
+        if faulty {
+            story.end(first, Refused(0));
+        }
+    });
+}
+
+#[test]
 fn a_read_of_an_update_that_has_not_been_sent() {
     catches("began after", |story, faulty| {
         story.read(&[(X, u64::from(faulty))]);
