@@ -2,7 +2,7 @@
 //!
 //! No right answer depends on any of them. docs/design/large-clusters.md says what changes at each.
 
-/// From so many members on, the workers of a machine share the engines in its node. Among fewer, their own messages are large enough.
+/// From so many members on, the workers of a machine share the engines in its node. Among fewer, their own messages are large enough (journal/stewards.md).
 pub const STEWARDS_MIN: usize = 16;
 
 /// With active members on more machines a cluster is *large*: the sequencer's is short of messages, and is spared all that it can be.

@@ -10,9 +10,9 @@ use farline_transport::{RELAY_RETRY_AFTER, Secret};
 use farline_verbs::sizes::STEWARDS_MIN;
 use rustix::event::PollFd;
 
-// `off` and `reads` are for measuring what each steward gains (journal/stewards.md). `always` is for tests, and sends small
-// clusters' operations and lone ones through the stewards too, which only makes them slower. It is unset because the default
-// uses the stewards where they gain.
+// `off` gains about a tenth for a worker that is alone on its machine, and costs eight workers a quarter (journal/stewards.md).
+// `reads` is for measuring what each steward gains. `always` is for tests: it also entrusts lone operations, and those of small
+// clusters, where two workers a machine lost a fifth by it. It is unset because machines usually have several workers.
 /// The environment variable that says what a client entrusts to the node on its machine: `off`, `reads` or `always`.
 pub const STEWARD_VARIABLE: &str = "FARLINE_STEWARD";
 
