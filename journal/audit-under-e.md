@@ -73,8 +73,20 @@ On real processes, `farline chaos` held for 90 s of `hiccups` and `kill-two-ahea
 A reviewer (a model) found one hole. A holder that had died before an update counted as a survivor for good, so 114 runs passed with E6's images taken out. It now counts only until a map opens without it. The audit still counts a crash
 from *before* the acknowledgement as one of the two, if that holder is still in the map, which is less than "two further crashes". That is the design's own concession for three crashes within about two seconds.
 
-With all five steps on, 300 new seeds from each of 20,000,002,000, 22,000,002,000 and 22,500,000,000 gave no wrong answer at `86a3dc2d`. Seed 22,500,000,256 fails, with `--wait-for-all` too, and is open: a node that stands still
+With all five steps on, 300 new seeds from each of 20,000,002,000, 22,000,002,000 and 22,500,000,000 gave no wrong answer at `86a3dc2d`. Seed 22,500,000,256 failed, with `--wait-for-all` too, and [has been fixed since](failures-at-peak.md#fewer-changes-of-map): a node that stands still
 for 1.05 s is replaced as `behind`, and is dropped from the map just as it wakes, which the simulator does not allow for a healthy node.
+
+## Crashes before the acknowledgement
+
+Issue 61 asks that no two *further* crashes could lose a record. A holder may have crashed before the acknowledgement in two ways.
+
+- **After it confirmed its part.** No store can allow for that. The acknowledgement may already be on its way, so the crash cannot stop it, and two more make three crashes of three copies. More copies only move the number.
+- **Before the update was sent,** and before a map has opened without it. The change and its cut must be on three other machines even then, since the dead node's memory has neither. What is on only two is the record's *earlier* state,
+  as it is for every record of that shard, in any store of three copies, until the rebuild. `--wait-for-all` does better for the changed records alone, since it acknowledges nothing until a spare has them whole. That is the wait which E removes:
+  a dead holder cannot be told from one that lags. To do both, each partner would have to fetch the whole record before every acknowledgement that goes round a holder.
+
+The audit excused more than that. It let such a dead holder be the survivor of *any* pair of crashes, even where a living holder was left that could not come by the change. Now a living holder must, if the pair leaves one.
+So the only two further crashes that may lose a record are those of both its other holders. The stricter audit has found nothing.
 
 ## From outside, on real processes
 

@@ -74,7 +74,7 @@ The judge cuts the power only in thought, so one run gives some thirty trials, e
 Three failures in 600 seeds were the simulator's own. In two, a new process read from the cache what a failed sync had dropped, though the real files bypass that.
 In the third, the judge had missed a version, since its only replica applied it in the turn in which it gave the shard up.
 
-Seed 30000001348 fails for another reason, and does so without any disks too. Six nodes on four machines take eleven maps and 23 s to even out their shards after a restart, and the simulator allows 20 s.
+Seed 30000001348 failed for another reason, which [has been fixed since](failures-at-peak.md#fewer-changes-of-map), and did so without any disks too. Six nodes on four machines take eleven maps and 23 s to even out their shards after a restart, and the simulator allows 20 s.
 
 Each of P5 to P8 was taken out, and a story and a simulated run then fail. So does a story without the floor's rising (the disk grew from 32 to 132 KB, and otherwise stays at 43),
 without the receipt after a change of roll, without the one for a cut that is no longer covered, without the call to members that trail, and if a change of the tables counts as none.

@@ -24,6 +24,19 @@ The third crash, the lack of room, the smaller node and both issues of snapshots
 So no entry could go. Bug 67 is not of the kind that lagging cures: the slow member has the only replica, and no map opens without it.
 The two tests that need gates could not run at all, since the laboratory had gained a second program. That is mended.
 
+## With design E
+
+Most of the long waits are in clusters of three to five machines, where E changes nothing. The simulator's scripts were run again at `b26e2f8c`, and no entry could go.
+
+| Script | Result |
+|---|---|
+| `slow-member-and-a-crash.ron` | Seed 32 fails. |
+| `two-failovers-in-a-row.ron` | Seed 71 fails. |
+| `stuck-after-restores.ron` | It is stuck as before. |
+| `backlog-on-one-machine.ron` | None of 100 seeds fails, with 4.05 s at worst. But at `f4fb3a5a`, three of 100 new seeds of overload waited for 5 s in a cluster that goes round: 6000101360, 6000101362 and 6000101375. |
+
+The runs of 130 nodes, of 256 simulated machines and of firewalls need quiet cores or a quarter of an hour, and were not repeated.
+
 ## Hiccups on one machine
 
 32 nodes share 32 cores of an AMD EPYC that runs nothing else, and are stopped and continued as the [recorded machines](simulated-weather.md) stood still. The load is `bench moves --records 4000000 --workers 8 --window 1024 --rate 150000 --seconds 20`.
