@@ -70,3 +70,27 @@ Its second request repeated all that the first had yet to be answered for, in ca
 A request now has only the new copies, and counts only if the partner has confirmed all before them. After a loss they are sent again, once nothing is under way to that partner. By the capture that saves about 140 bytes a move.
 
 The packets there were nearly all the sweeps' and their responses. TCP's bare acknowledgements were 7% of what the machine sent, writes between sweeps about 6%, and it sent 13 of 76,000 packets again.
+
+The next run on 64 machines took 767 bytes a move. It had other changes too, and another draw, and some of its turns sent fewer copies.
+
+## Racing the sweeps and the copies
+
+A patch let the settings change during one run on 64 machines, in turns of 3 s. Each cell has the turns of one setting, in millions of moves a second.
+
+| | A bad draw: 26% stolen, window 1,024, copies still repeated | A better one: 13% stolen, window 2,048 |
+| --- | --- | --- |
+| 1,200 writes a second | | 5.3, 5.5, 5.9 |
+| 2,000 | 2.57, 2.47, 2.22 | 6.2, 6.6, 7.0 |
+| **3,500, the default** | 2.02, 2.55, 2.27 | **6.1, 7.2, 8.2, 8.2** |
+| 7,000 | 1.94, 1.99, 1.97 | |
+| 14,000 | 1.81, 1.88, 1.88 | |
+| 2,000, with all machines sweeping at the same moments by their clocks | | 6.2, 5.8, 6.8 |
+| Only stragglers are copied | | 5.7, 5.6, 6.6 |
+| No post is copied | | 5.4, 4.5, 5.4 |
+| Copies go to three partners at first | | 5.9, 6.9, 7.1 |
+| Copies wait for the sweep | | 6.2, 6.6, 6.5 |
+
+Every default stays. We had hoped most of sweeping together, which should wake fewer idle cores, and it gave nothing. The copies earn their bytes.
+
+The best budget seems to rise as the machines get quicker, but none above 3,500 was tried on the better draw. There the machines were half idle, a bare trip took 3.9 ms, and a read's first trip 35.
+So most of a trip is now the 18 ms between two sweeps. A budget that follows the round trip in both directions is the next thing to try, and only real machines can judge it.
