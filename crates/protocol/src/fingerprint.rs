@@ -115,6 +115,7 @@ const FINGERPRINTS: &[&str] = &[
     "474c2d75dfcc66ee",
     "f15227491de83aaa",
     "60644dbd4ca2e722",
+    "0509133f260fe603",
 ];
 
 #[test]

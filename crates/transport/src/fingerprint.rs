@@ -31,6 +31,7 @@ const FINGERPRINTS: &[(u64, &str)] = &[
     (17, "7120390ee9874a98"),
     (18, "5c4d51b3f627df1a"),
     (19, "5c4d51b3f627df1a"),
+    (20, "7bdc87ea530367eb"),
 ];
 
 #[test]

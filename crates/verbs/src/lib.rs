@@ -39,4 +39,4 @@ pub use scattered::{HUGE_PAGE_BYTES, Scattered};
 pub const PATH_CHANGE_MAX: std::time::Duration = std::time::Duration::from_millis(1600);
 
 /// The version of the verbs, and of the handshake and the frames in which the transport carries them.
-pub const VERSION: u64 = 19;
+pub const VERSION: u64 = 20;
