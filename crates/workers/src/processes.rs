@@ -29,8 +29,6 @@ pub struct Launcher {
     pub program: PathBuf,
     /// Its arguments.
     pub arguments: Vec<String>,
-    /// Variables for its environment, unless this process has them already.
-    pub defaults: Vec<(&'static str, &'static str)>,
 }
 
 impl Launcher {
@@ -39,7 +37,6 @@ impl Launcher {
         Ok(Self {
             program: std::env::current_exe().context("cannot find the running program")?,
             arguments: arguments.iter().map(|&word| word.to_owned()).collect(),
-            defaults: Vec::new(),
         })
     }
 }
@@ -84,7 +81,6 @@ impl<Order: Serialize, Report: DeserializeOwned + Send + 'static> Workers<Order,
     fn launch(&mut self, launcher: &Launcher, worker: usize) -> Result<Child> {
         let mut child = Command::new(&launcher.program)
             .args(&launcher.arguments)
-            .envs(launcher.defaults.iter().copied().filter(|(name, _)| std::env::var_os(name).is_none()))
             .env(PARENT_VARIABLE, std::process::id().to_string())
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
