@@ -107,8 +107,27 @@ These are 30 million edges from `tools/plm/skewed.py`, on which the rules were c
 | The same with 24 workers | 0.76 | 1.29 | 0.34 | 0.45 | 0.55 | 3.38 | 126 M | 0.6271 |
 | PLM, three times | | | | | | 2.92, 3.00, 2.86 | | 0.6249 to 0.6258 |
 
-`--from` with a tenth of the edges new took 2.33 s in that build, which is 66% of a fresh run, and the aim is half. Dealing and connecting alone are a third of a fresh run, so a quicker fresh run puts that aim further off.
+The final figures are of `e2e2cb40`, on a graph that nothing was tuned to (`skewed.py GRAPH 2000000 30000000 41 2.3 0.3`). They are three turns on another such machine, whose host took time from the first and the last.
 
-On four crowded cores the clustering's CPU time fell from 72 to 40 s, once each. Large pages for `malloc` took 4 to 15% off the user time in four pairs of runs there, with the nodes' included. Blocks of 20,000 links showed no gain.
+| | Seconds | Modularity |
+| --- | --- | --- |
+| PLM | 3.26, 3.17, 2.60 | 0.6414 to 0.6429 |
+| `louvain` | 3.37, 2.75, 2.69 | 0.6432 to 0.6433 |
+| The same without large pages for `malloc`, as it now is | 3.45, 2.71, 2.65 | 0.6433 |
+| With 24 workers | 3.58, 2.65, 4.84 | 0.6432 to 0.6433 |
+| `--from`, with a tenth of the edges new | 2.46, 1.97, 2.56 | 0.6432 |
+
+**So the two are level, and the target is missed by up to 6% in two turns of three.** Numbering the trees took finding the pieces from 0.36 s to 0.15. What is left is 0.6 s of dealing and 1.2 of two whole sweeps.
+
+**`--from` misses its half by far**, at 72% in the calm turn. Dealing, the first labels, one sweep, contracting and connecting are all still there, and only the second sweep and most moves go. To pick the vertices that need a visit
+from the labels that are passed round would save 0.3 s. But one read would then decide for far more than 4,096 vertices, so we did not.
+
+Large pages had taken 4 to 15% off the user time in four pairs of runs on four crowded cores. That did not show on 32, so they went again. Blocks of 20,000 links showed no gain on those four cores.
+There the clustering's CPU time fell from 72 to 40 s, once each. `leiden` of 9 million generated edges went from 11.8 and 11.4 s to 9.9 and 10.3, with a quarter fewer reads and the same modularity.
+
+On the three real graphs, with four workers and six draws for each method, `--from` moved 0.8 to 3.8% of the old vertices. It was never more than 0.005 below the mean of six fresh runs, and once 0.0057 above.
+Four other draws, with the rule between the two, had 9 of 24 further below, and the build before these changes had 5, so that bound is still a matter of chance.
+
+Two runs of 8.4 million edges that the build before these changes had left in level 0 were restored from a checkpoint, and finished at the usual modularity.
 
 One test failed once. Two parts resumed a run at its last stage, and the first finished before the second's worker had joined. The last stage now waits up to 10 s from a worker's start for a part that holds its place.
