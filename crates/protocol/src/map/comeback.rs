@@ -65,9 +65,9 @@ impl Configuration {
     /// P10: whether its map is of a cluster that knows nothing of a disk with this receipt, as when nodes with empty disks
     /// have founded one in a store that has been emptied. To join that would be to delete the disk's log.
     pub(crate) fn is_foreign_to(&self, receipt: &Receipt) -> bool {
-        let is_given_up = |cluster| self.given_up.iter().any(|it| it.cluster == cluster && !it.as_unused);
-        let is_known =
-            |map: &Map| receipt.line().any(|(it, _)| it.cluster == map.cluster || is_given_up(it.cluster));
+        let is_known = |map: &Map| {
+            receipt.line().any(|(it, _)| it.cluster == map.cluster || self.has_given_up(it.cluster))
+        };
         self.map().is_some_and(|map| !is_known(map))
             && self.stopped.is_none()
             && !self.is_for_restore
@@ -100,12 +100,15 @@ impl Configuration {
     }
 
     /// P10: whether an operator has had the nodes begin again, so that a disk of this cluster need not come back.
-    /// A store that has gone back to a stop does not know the clusters since. Nor does one know any after an upgrade.
+    /// A stop is no proof of that, since the store may have gone back to it.
     pub(crate) fn begins_without(&self, cluster: u64) -> bool {
         self.map().is_none()
             && !self.awaits_redo_logs()
-            && ((self.stopped.is_some() && self.given_up.is_empty())
-                || self.founding.is_some()
-                || self.given_up.iter().any(|it| it.cluster == cluster && !it.as_unused))
+            && (self.founding.is_some() || self.has_given_up(cluster))
+    }
+
+    /// Whether a stop, a restore or a recovery has ended this cluster.
+    pub(crate) fn has_given_up(&self, cluster: u64) -> bool {
+        self.given_up.iter().any(|it| it.cluster == cluster && !it.as_unused)
     }
 }

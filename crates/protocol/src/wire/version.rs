@@ -67,6 +67,12 @@ struct Unfounded {
     proposed: u32,
 }
 
+/// The clusters whose redo logs the next may do without. These fields keep their names too.
+#[derive(Deserialize)]
+struct Ancestry {
+    given_up: Vec<crate::map::GivenUp>,
+}
+
 impl Vacancy {
     /// Nodes of the earlier build that only wait for a first map hold no records, so they are no obstacle.
     fn find(bytes: &[u8]) -> Option<Vacancy> {
@@ -123,6 +129,8 @@ impl Configuration {
                     is_for_restore: bequest.checkpoint.is_some(),
                     saved: bequest.saved(),
                     stopped: Some(bequest),
+                    given_up: serde_json::from_slice::<Stored<Ancestry>>(bytes)
+                        .map_or(Vec::new(), |it| it.configuration.given_up),
                     ..Configuration::default()
                 }),
                 _ => Err(Unusable::OtherVersions(others)),
@@ -159,6 +167,14 @@ mod tests {
         });
         assert!(!stopped.to_stored().ends_with(vacancy.as_bytes()));
         assert_eq!(stopped.cleared(None).stopped, None);
+    }
+
+    #[test]
+    fn it_learns_which_clusters_have_been_given_up() {
+        let stored = br#"{"fabric":1,"protocol":1,"configuration":{"given_up":[{"cluster":5,"through":9,"as_unused":false}]},
+            "vacancy":{"checkpoint":"name","nodes":5,"epoch":9}}"#;
+        let stopped = Configuration::from_stored(stored).unwrap();
+        assert!(stopped.begins_without(5) && !stopped.begins_without(6));
     }
 
     #[test]

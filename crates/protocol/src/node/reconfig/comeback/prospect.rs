@@ -22,6 +22,7 @@ impl Findings<'_> {
             // A disk that cannot be read may have one.
             is_without_logs: self.map.is_some()
                 && self.receipts().next().is_none()
+                && !self.has_strange_logs()
                 && self.present.iter().all(|it| it.has_succeeded()),
             phase: Phase::Waiting,
             reason,

@@ -115,6 +115,12 @@ impl<'a> Findings<'a> {
         self.stocks.iter().filter_map(|stock| stock.receipt.as_ref()).filter(is_ours)
     }
 
+    /// Whether some disk has records of a cluster that nobody is known to have given up.
+    pub fn has_strange_logs(&self) -> bool {
+        let mut receipts = self.stocks.iter().filter_map(|stock| stock.receipt.as_ref());
+        receipts.any(|it| it.claim.cut.is_some() && !self.stored.has_given_up(it.made_in().cluster))
+    }
+
     /// The newest receipt of the stored map's cluster. Without a map, the disks must agree on whose they are.
     pub fn receipt(&self) -> Result<&Arc<Receipt>, String> {
         let origins = BTreeSet::from_iter(self.receipts().map(|receipt| receipt.origin));
@@ -125,6 +131,11 @@ impl<'a> Findings<'a> {
         }
         match receipts[..] {
             [receipt] => Ok(receipt),
+            _ if origins.is_empty() && self.has_strange_logs() => Err(
+                "the disks have the redo logs of another cluster than the configuration store names; to bring that back, \
+                 end the nodes, empty the store, and start them again"
+                    .into(),
+            ),
             _ if origins.is_empty() => {
                 Err("no disk that has been found has a receipt of this cluster".into())
             }

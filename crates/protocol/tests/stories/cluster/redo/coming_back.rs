@@ -194,7 +194,7 @@ fn a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log() {
         is_for_restore: true,
         ..story.rig.configuration.cleared(None)
     };
-    story.rig.configuration.given_up[0].cluster ^= 1;
+    story.rig.configuration.given_up.clear();
     story.reboot(&ALL);
     assert!(story.await_operator().reason.contains("may have gone on without"));
     story.order(&[], Order::default());
