@@ -356,8 +356,9 @@ fn clear_map(client: &Client, last: &Map, will: impl Fn(&Configuration) -> Will)
         Ok(())
     });
     // Others carry out the will if the command takes long.
-    let is_done =
-        |(_, it): (_, Configuration)| it.stopped.is_some() && surveyed::forerunner(&it) == Some(last.cluster);
+    let is_done = |(_, it): (_, Configuration)| {
+        it.stopped.is_some() && it.map().is_none() && surveyed::forerunner(&it) == Some(last.cluster)
+    };
     clearing.or_else(|error| {
         bootstrap::read_configuration(&mut store).is_ok_and(is_done).then_some(()).ok_or(error)
     })

@@ -4,6 +4,7 @@
 
 use super::muster::Muster;
 use super::verdict::{Findings, Verdict, list};
+use crate::Time;
 use crate::map::{Configuration, Map, Member};
 use crate::model::history::History;
 use crate::model::ids::{Epoch, MemberIndex, ShardId};
@@ -14,6 +15,7 @@ use crate::node::context::Shared;
 use crate::node::reconfig::participant::announce;
 use crate::node::reconfig::store::ConfigStore;
 use crate::redo::{Catalog, Proof};
+use crate::timing::DISK_LAG_MAX;
 use crate::wire::checks::EPOCH_MAX;
 use crate::wire::comeback::{Attendance, Loading, Order, Step, StepResult};
 use farline_verbs::Outbox;
@@ -48,6 +50,7 @@ enum Stage {
 
 #[derive(Debug)]
 pub struct Round {
+    began_at: Time,
     epoch: Epoch,
     history: History,
     order: Option<Order>,
@@ -91,6 +94,7 @@ impl Round {
         tracing::warn!(%epoch, ordered = order.is_some(), "the cluster is to come back from its disks");
         store.swap(shared, value);
         Round {
+            began_at: shared.now,
             epoch,
             history,
             order,
@@ -157,10 +161,12 @@ impl Round {
                 Stage::Seals
             }
             Stage::Seals => {
+                // A disk that the operator has given up is still used if it works. It may hang after it has been read.
+                let is_overdue = shared.is_due(self.began_at + DISK_LAG_MAX);
                 let is_excused = |it: usize| {
                     answers[it].is_some_and(|it| {
                         self.does_without(&it.member)
-                            && it.stock.as_ref().is_none_or(|it| it.holdings.is_none())
+                            && (is_overdue || it.stock.as_ref().is_none_or(|it| it.holdings.is_none()))
                     })
                 };
                 if let Some(nodes) = awaited(&|place| result(place).is_some() || is_excused(place)) {

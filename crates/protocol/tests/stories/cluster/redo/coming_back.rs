@@ -234,6 +234,19 @@ fn it_waits_for_absent_disks_and_goes_on_without_two_at_an_operators_word() {
     story.await_comeback();
 }
 
+#[test]
+fn an_operator_can_do_without_a_disk_that_hangs_after_it_has_been_read() {
+    let mut story = Story::with_five();
+    let durable = story.update(1);
+    story.await_all_durable();
+    story.cut_power_of(&[1, 2, 3, 4]);
+    story.reboot(&[1, 2, 3, 4]);
+    story.await_operator();
+    story.hung = vec![2];
+    story.order(&[2], Order::default());
+    assert!(story.await_comeback() >= durable);
+}
+
 fn a_minority_of_the_disks_proves_nothing() {
     let mut story = Story::with_five();
     let old = story.disks.clone();
