@@ -105,3 +105,50 @@ The shares have been mended, and the relay has changed. Only the full size can a
 1. With 2 billion records and for five minutes, what do the defaults make, beside a short run of 3f631199? Where does the time go?
 2. How long do others wait when a member is frozen at that load, when workers are paused and killed, and when the sequencer's machine and another are destroyed? How long does the rebuild take?
 3. Which budget of writes is best for the relay, and what do `bounded`, large calls and `louvain` make?
+
+### The fourth look
+
+This is `aa2d1790` with the store's defaults, TLS and no redo log, on 64 machines of 8 cores with 8 workers each. The draw lost 13 to 16% of its time, and its worst machines over 40%. No run had a violation.
+
+**Five minutes on 2 billion records, with a window of 2,048: 6.46 million moves and 45.4 million reads a second. The slowest 1% of moves took 388 ms, which misses the 200.**
+
+| Phase | The limit | Half / 90% / all done, s | Computing | Sending | On disk | Stolen | Waiting | What for, and why the last were last |
+| --- | --- | --- | --: | --: | --: | --: | --: | --- |
+| Found | About 1 s | 2.9 / 2.9 / 3.1 | 2% | 3% | 0 | 2% | 93% | The founders gather. |
+| Load | 40 s | 75 / 83 / **89** | 20% | 20% | 0 | 11% | 49% | Commits. The last three machines lost 28 to 43% to their hosts, and had as much to load as the others. |
+| Move | 27 M a second | **6.46 M a second** | 21% | 22% | 0 | 16% | 41% | Trips, each of which waits for a sweep, and the commits while a member trails. |
+| Audit | 13 s | 18.7 / 18.8 / 19.0 | 8% | 15% | 0 | 11% | 66% | Reads. All end at a barrier. |
+
+| Request | Typical | Slowest 1% | The limit | Mean waits, ms |
+| --- | --: | --: | --: | --- |
+| A move | 93 ms | 388 ms | 22 ms | 1 in the queue, 11 for the lock, 35 for the posts, and 62 for the commit |
+| A read | 37 ms | 147 ms | 5 ms | 4 in the queue, 29 for the first trip, and 6 for later ones |
+| A bare datagram beside them | 5.4 ms | 74 ms | 2 ms | |
+
+The slowest machine made 62,000 moves a second with 43% stolen, the median one 106,000, and the quickest 118,000.
+
+**The tail is a member that trails.** Calm stretches made 7 to 8.3 million. But a slow machine stalled for 0.5 to 1 s and was set aside five times, which took 13 changes of map with its returns.
+While one trailed, the rate was 2.5 to 4 million for 45 s, and 5 to 6 million for 30 s. The longest wait was 5.1 s, with no fault but the hosts' own.
+
+These ran on the same machines, once each, on 128 million records.
+
+| Run | Seconds | M moves/s | M reads/s | Move p50 / p99, ms | Queue, lock, post, commit | Cores | Bytes a move |
+| --- | --: | --: | --: | --- | --- | --: | --: |
+| Window 4,096 | 12 | **10.36** | 82.5 | 102 / 268 | 1, 19, 39, 46 | 191 | 821 |
+| Window 2,048, while [settings took turns](bytes-of-a-move.md) | 73 | 6.30 | 48.4 | 81 / 241 | 1, 17, 42, 27 | 139 | 767 |
+| `3f631199`, window 2,048 | 15 | 2.77 | 21.4 | 253 / 612 | 11, 19, 76, 170 | 117 | 1,432 |
+| `--call 4096` | 12 | 4.50 | 34.1 | 344 / 784 | 1, 48, 25, 22 | 81 | 762 |
+| `bounded`, window 2,048 | 12 | 3.07 | 25.7 | 158 / 1,418 | 19, 41, 42, 121 | 127 | 1,030 |
+
+- On this draw the default budget of writes beat all smaller ones. So the third look's gain holds only where the hosts are overloaded.
+- A large call waits about 250 ms more than its mean row.
+- `bounded` made 4.6 million until a member was set aside.
+- `louvain` of 125 million vertices took 78.6 s, of which 13.9 went into finding the pieces.
+
+**Faults at that load,** on 2 billion records, in one run of 150 s. The machines were cut off from the rest and then destroyed, within 1.3 s. Nothing was lost, and no update was half made or left unknown.
+
+| Fault | Rate before | Longest wait on other machines (aim 2 s) | 80% of the rate after (aim 5 s) | Three copies after (aim 60 s) |
+| --- | --: | --: | --- | --- |
+| A member is frozen for 3 s. | 4.3 M | 3.1 s | 2.2 s | |
+| Four workers are paused for 4 s, and two are killed. | 5.6 M | 2.9 s in the next 42 s, which had two changes of map | 5.1 s | |
+| The sequencer's machine and another are destroyed. | 6.2 M | 3.2 s | Not in the 64 s that were left, which kept 35% | 93 s |
