@@ -69,3 +69,26 @@ It costs time where most machines are lost: the first deputy that is left may be
 | Longest wait in that | 0.33 s | 0.53 s | no result |
 
 With 8,000 workers moving, the longest wait was 0.67 s. That run takes 18 GB, and was stopped in the crash after thirteen minutes. With two workers on each of 1,000 members, and before the grid and the tree, the crash cost 256 thousand messages and 103 MB, and the longest wait was 2.1 s.
+
+### The whole census, at a7a3bf1d
+
+These figures are simulated, by `farline-measure census --members 64,256,1000` at `a7a3bf1d`. Each machine is calm, and
+has eight writers that move twice a second. A cell gives the thousands of messages, and the MB, that the busiest machine
+sent and received. Founding and connecting are counted to their ends. The other phases are counted for 4 s, in which a
+machine of four cores can take 320 thousand messages.
+
+| Phase | 64 members | 256 | 1,000 |
+|---|--:|--:|--:|
+| Founding | 0.8, 0.8 | 3.1, 14 | 12, 90 |
+| Connecting | 2.1, 0.2 | 3.1, 0.6 | 14, 51 |
+| Loading | 8.4, 0.7 | 7.8, 1.1 | 29, 3.5 |
+| A barrier | 35, 2.0 | 20, 4.1 | 46, 14 |
+| Moving | 144, 5.9 | 48, 9.1 | 100, 50 |
+| The sequencer's machine is destroyed | 149, 7.2 | 53, 14 | 123, 101 |
+| The rebuild | 150, 7.2 | 55, 15 | 145, 70 |
+| One machine is silent to a fifth of the others | 157, 7.6 | 44, 13 | 103, 62 |
+| The longest wait in the failover | 0.35 s | 0.54 s | 2.45 s |
+
+The messages grow about as fast as the members at most. The bytes grow faster than that from 256 to 1,000, above all in
+connecting. With the [measures for the sequencer's machine](../docs/design/large-clusters.md#the-sequencers-machine-after-a-fault), which that commit lacks, the failover at
+1,000 members takes 72 thousand messages and 53 MB, and its longest wait is 1.0 s.
