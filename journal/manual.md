@@ -34,3 +34,13 @@ for one task.
 - `farline chaos` was described only in the journal, and the security page named two files that had moved.
 
 Nothing had checked the links between pages, so `scripts/checking/links.py` does that with the linters.
+
+## The design pages keep to rules and reasons
+
+At cf4386d2 the design pages had 33,900 words. Much of that retold constants and the steps of one file, which went out of date
+with each change. They now have 25,100, against an aim of 20,000. Thresholds went back to `timing.rs` and the `policy.rs` files,
+and tuning to the comments of the files that do it. Every named rule and every stored format stayed. Those are about a quarter of
+what is left, and the rest could not go without the reasons for them.
+
+The users' pages were shortened at the same time, and that went too far at first. It dropped accepted titles of columns, rules for
+numbers, defaults, exit statuses, and the names of JSON fields and metrics. A program can rely on those, so they were put back.
