@@ -38,7 +38,7 @@ Nothing had checked the links between pages, so `scripts/checking/links.py` does
 ## The design pages keep to rules and reasons
 
 At cf4386d2 the design pages had 33,900 words. Much of that retold constants and the steps of one file, which went out of date
-with each change. They now have 25,100, against an aim of 20,000. Thresholds went back to `timing.rs` and the `policy.rs` files,
+with each change. They now have 25,200, against an aim of 20,000. Thresholds went back to `timing.rs` and the `policy.rs` files,
 and tuning to the comments of the files that do it. Every named rule and every stored format stayed. Those are about a quarter of
 what is left, and the rest could not go without the reasons for them.
 
