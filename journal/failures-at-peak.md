@@ -100,6 +100,18 @@ A rehearsal with 34 nodes on 32 quiet cores printed nothing within 130 s, with t
 On a draw of 64 machines that lost 26% of their time, five runs with the second of standing still set no member aside, through loads of 128 million records and 12 to 36 s of moves. The earlier build took 11 maps in its one run there.
 One of those was begun again by a rival. With no fault at all, the median machine's longest wait was 1.5 to 2.9 s, so such a draw cannot show the 2 s.
 
+## The memory that kept rising
+
+In a soak of 15 minutes a node had grown from 77 to 117 MiB, and was still growing by 1 to 2 MiB a minute. Two soaks of five nodes were run to see whether that ends.
+
+| Load | A node's resident memory, MiB |
+| --- | --- |
+| 20,000 moves a second on a million records, for 25 minutes | 231 to 234 after two minutes, and at most 0.9 more at the end. |
+| 105 rounds in eight minutes, under TLS. Each makes and drops a table, pauses a node for 0.5 s, kills a worker and takes a checkpoint. | 81, 131 and 164 after rounds 1, 2 and 4. Then 166 after round 10, 167 after round 40, and 169 at the end. |
+
+The quick rise is the ring of older versions for ordinary reads. Its pages are touched as it first fills, and it stopped at exactly its 128 MiB. A light load takes an hour over that, and the first soak had not yet added as much.
+So we take that rise for the ring, and not for a leak. The 25 KiB or so of each later round are in the allocator's memory, which also fell at times. Eight minutes cannot tell that from a very small leak.
+
 ## Thousands of clients: an attempt that was dropped
 
 `many_clients::the_sequencer_freezes_and_another_node_crashes` misses its 5 s about once in 36 runs. The guess was that a fair scheduler keeps a client that has just opened its links waiting behind all those that have been served already.
