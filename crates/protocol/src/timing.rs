@@ -171,9 +171,9 @@ pub const LAG_MAX: Duration = SILENCE_LIMIT;
 /// One that stands still is set aside sooner if updates wait for it, as they do for a spare, or for two replicas of a shard.
 /// The writers must then have joined again well within their 2 s. The limit leaves a pause of 300 ms alone.
 pub const STALL_MAX: Duration = Duration::from_millis(450);
-/// While the combiner waits for a lock, any other may stand still for this long. The holder may have stopped with it, and no
-/// eviction frees a lock until it has settled.
-pub const STALL_BESIDE_LOCKS_MAX: Duration = Duration::from_millis(650);
+/// Among over 32 members, one that still answers may be this far behind, though the writers then wait for their places. While
+/// a member trails there, the others make a third to a half less (journal/failures-at-peak.md).
+pub const LAG_IN_A_CROWD_MAX: Duration = Duration::from_secs(2);
 /// A monitor of a crowd that hears most members late waits up to this much longer.
 pub const FLOODED_SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A node that keeps standing still for this long, and hardly runs between, is late even if most others do the same.
@@ -315,17 +315,6 @@ const _: () = assert!(
         < READY_AGE_MAX.as_millis()
 );
 const _: () = assert!(total_ms(&[Duration::from_millis(300), CUT_TIME_MAX]) <= STALL_MAX.as_millis());
-// If its machine's workers had locks, those who wait for them still have a fifth of 2 s to spare.
-const _: () = assert!(
-    total_ms(&[
-        RETRY_INTERVAL_MAX,
-        STALL_BESIDE_LOCKS_MAX,
-        TICK,
-        CHANGE_ALLOWANCE,
-        VIEW_STALE_AFTER,
-        COMMIT_ALLOWANCE
-    ]) < PROMISED_SETTLING.as_millis() * 4 / 5
-);
 // One that is paused for 3 s has none of its shards copied.
 const _: () = assert!(total_ms(&[Duration::from_secs(3), SILENCE_LIMIT]) <= LOST_AFTER.as_millis());
 // However often that happens to it, it is active again 5 s after it wakes.
@@ -354,6 +343,8 @@ const _: () = assert!(fits_in_a_failover(&[MINORITY_DELAY, REPLAY_ALLOWANCE]));
 const _: () = assert!(fits_in_a_failover(&[farline_verbs::PATH_CHANGE_MAX]));
 // Or the coordinator loses the configuration store during its last swap, and its rivals wait until it has noticed.
 const _: () = assert!(fits_in_a_failover(&[SILENCE_LIMIT]));
+// Or a member of a crowd is found to be too far behind only after the crash of another.
+const _: () = assert!(fits_in_a_failover(&[LAG_IN_A_CROWD_MAX]));
 // Or the monitors of a crowd are flooded.
 const _: () = assert!(fits_in_a_failover(&[FLOODED_SILENCE_MAX]));
 // Both witnesses of a map of two are gone. Another member becomes a monitor, has the next turn, and awaits objections.

@@ -9,8 +9,8 @@ use crate::model::ids::{CutNumber, MemberIndex};
 use crate::node::context::Shared;
 use crate::node::delays::Gauge;
 use crate::timing::{
-    DELAY_LIMIT, FLOODED_SILENCE_MAX, LAG_MAX, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN, PROBATION,
-    RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT, STALL_BESIDE_LOCKS_MAX, STALL_MAX, WAITS_PER_MOVE,
+    DELAY_LIMIT, FLOODED_SILENCE_MAX, LAG_IN_A_CROWD_MAX, LAG_MAX, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN,
+    PROBATION, RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT, STALL_MAX, WAITS_PER_MOVE,
 };
 use std::time::Duration;
 
@@ -25,8 +25,8 @@ fn cannot_serve(map: &Map, index: usize, observed: &Observed) -> bool {
 }
 
 impl FailureDetector {
-    /// Brings the verdicts up to date. Only the sequencer knows whether a lock is awaited.
-    pub fn judge(&mut self, shared: &mut Shared, is_lock_awaited: impl FnOnce() -> bool) {
+    /// Brings the verdicts up to date.
+    pub fn judge(&mut self, shared: &mut Shared) {
         self.log_budget.renew(shared.clock.now);
         self.find_broken_links(shared);
         self.find_shut_members(shared.me.id);
@@ -52,15 +52,13 @@ impl FailureDetector {
             for late in [&mut late_with_probes, &mut late_with_cuts] {
                 late.retain(|&index| index == map.sequencer().index());
             }
-            late_with_cuts.extend(shared.cut_delays.overdue_by(LAG_MAX, now));
-            late_with_probes.extend(self.probes.slow_for(LAG_MAX, now));
+            let lag_max = if map.crowd() > 0 { LAG_IN_A_CROWD_MAX } else { LAG_MAX };
+            late_with_cuts.extend(shared.cut_delays.overdue_by(lag_max, now));
+            late_with_probes.extend(self.probes.slow_for(lag_max, now));
             let stalled = self.probes.overdue_by(STALL_MAX, now);
             late_with_probes.extend(
                 stalled.iter().filter(|&&index| !is_active(index) || self.is_awaited(index, &stalled)),
             );
-            if !stalled.is_empty() && is_lock_awaited() {
-                late_with_probes.extend(self.probes.overdue_by(STALL_BESIDE_LOCKS_MAX, now));
-            }
         }
         // Touching a new table's memory slows a node's work, and is no fault.
         late_with_cuts.retain(|&index| {

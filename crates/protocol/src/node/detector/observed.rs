@@ -150,7 +150,12 @@ impl Observed {
     /// costs the others about a second, so after one such failure it is tried seldom.
     pub(super) fn begin_probation(&mut self, now: Time, map: &Map, has_relapsed: bool) {
         self.late_at = Some(now);
-        let after_relapse = if map.crowd() > 0 { RELAPSE_IN_A_CROWD } else { PROBATION_AFTER_RELAPSE };
+        let after_relapse = match map.crowd() {
+            0 => PROBATION_AFTER_RELAPSE,
+            // The others go round a slow member, but every batch waits for the spares of one that trails.
+            _ if map.may_lag() => PROBATION,
+            _ => RELAPSE_IN_A_CROWD,
+        };
         self.probation_ends = now + if has_relapsed { after_relapse } else { PROBATION };
     }
 

@@ -59,7 +59,7 @@ impl Reconfiguration {
         {
             return detector.rest(now);
         }
-        detector.judge(shared, || replica.sequencer().is_some_and(|it| it.is_lock_awaited()));
+        detector.judge(shared);
         detector.judge_room(shared, |member| replica.lacks_room_without(member));
         detector.judge_paces(shared, replica.sequencer().and_then(|sequencer| sequencer.settled_in_epoch()));
         if self.continuity.awaits_answers() {

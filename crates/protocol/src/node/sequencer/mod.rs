@@ -146,11 +146,6 @@ impl Sequencer {
             .map(|it| if Rule::D8.holds() { it } else { CutNumber(self.control.load(control::CLOSED)) })
     }
 
-    /// Whether the combiner waits for a lock that some writer has.
-    pub fn is_lock_awaited(&self) -> bool {
-        !self.combiner.holders_waited_for(std::time::Duration::ZERO).is_empty()
-    }
-
     /// The last cut that has closed, if that is of this epoch.
     pub fn closed_in_epoch(&self) -> Option<CutNumber> {
         self.settled.map(|_| CutNumber(self.control.load(control::CLOSED)))

@@ -195,23 +195,6 @@ fn a_member_may_stand_still_for_most_of_a_second_unless_updates_wait_for_it() {
     }
 }
 
-#[test]
-fn a_member_that_stops_together_with_the_holder_of_a_lock_is_set_aside_sooner() {
-    let mut story = Story::new();
-    let add = story.step(Action::Plain(Change::AddInteger), 1);
-    story.submit(Rig::neighbour, &[add]);
-    story.await_commit_of(Rig::neighbour);
-    story.rig.run(PROMPT_MS);
-    story.rig.hold(|it| it.from == rig::NEIGHBOUR && !it.is_swap());
-    story.submit(Rig::neighbour, &[add]);
-    story.rig.run(PROMPT_MS);
-    story.rig.freeze(story.others[1]);
-    story.submit(first, &[add]);
-    assert!(!story.is_done_within(600), "the lock was not held");
-    assert!(story.is_done_within(300), "the update waits for a whole second");
-    story.await_commit_of(first);
-}
-
 /// To set it aside would cost two changes of map, and gain nothing.
 #[test]
 fn a_member_that_answers_its_probes_may_stay_most_of_a_second_behind_the_cuts() {

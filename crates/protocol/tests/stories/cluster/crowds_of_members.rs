@@ -192,3 +192,27 @@ fn a_node_that_was_replaced_for_being_too_slow_does_not_join_again_as_soon_as_it
     rig.run(5000);
     assert_eq!(rig.map().members.len(), 33);
 }
+
+#[test]
+fn a_crowd_that_goes_round_takes_a_member_back_soon_even_after_a_relapse() {
+    let mut rig = Rig::going_round(34, Settings::default());
+    let member = (1..).find(|it| !rig.witnesses().contains(it)).unwrap();
+    for _ in 0..2 {
+        rig.freeze(member);
+        rig.run_until(1500, |rig| !rig.is_active(member));
+        rig.thaw(member);
+        rig.run_until(5000, |rig| rig.is_active(member));
+        rig.run(200);
+    }
+}
+
+#[test]
+fn a_crowd_keeps_a_member_whose_every_trip_is_slow_for_under_two_seconds() {
+    let mut rig = Rig::going_round(34, Settings::default());
+    let member = (1..).find(|it| !rig.witnesses().contains(it)).unwrap();
+    rig.run(500);
+    rig.host(member).lag_ms = 400;
+    rig.run(1700);
+    assert!(rig.ever_trailed().is_empty());
+    rig.run_until(3000, |rig| !rig.is_active(member));
+}
