@@ -7,6 +7,7 @@ On one machine a record costs about 1 CPU-µs in all, so the processor is not th
 
 **None of the changes here has been measured by itself.** They answer waits that only many slow machines cause, and they rest on arithmetic.
 With all of them and the rest of the new engine, 128 million records took 12.1 to 12.4 s in three runs on a bad draw. That is 10.4 million a second, where it had been 6.2.
+On a better draw they took 3.8 to 7.4 s in four runs.
 
 ## What was changed
 

@@ -98,7 +98,31 @@ So each of the last three places now waits twice as long as the one before. That
 
 One request for a peer's reads and locks was not built. They already leave in one write, and with stewards they come from two engines. A ready line that leaves before the posts are confirmed would break R4.
 
+## On real machines
+
+With all this, the stewards and the other work of that day, 64 machines that lost 13% of their time made 6.3 million moves a second with a window of 2,048, and a p99 of 241 ms. A move waited 1 ms in the queue, 17 for its lock,
+42 for its posts and 27 for its commit. With a window of 4,096 they made 10.4 million, with a p99 of 268 ms. Both are single runs on 128 million records, and during the first the relay's pace was being varied.
+
+## Blocking calls
+
+Calls of 4,096 made only 4.5 million on those machines, where 5 are wanted. A call took 344 ms, though its mean row took 96. About 500 of its rows meet a taken lock. So we think that every call waits for the slowest holder
+among all the machines, and then for a trip that shows the change and one that vouches for the refusal. Each of those waits for a sweep. The combiner had no part in it.
+
+These are `--window 32768 --call 4096 --scale 16 --draws 3 --seconds 2`. Each row has one change, of one line.
+
+| | M moves/s, by draw | Mean |
+| --- | --- | --: |
+| As it is | 9.95, 6.96, 8.41 | 8.44 |
+| No waiting for the last wave | 10.56, 7.02, 8.48 | 8.69 |
+| Posts to the witnesses leave between sweeps | 10.55, 7.18, 9.18 | 8.97 |
+| No lock word is ever left out for being late | 10.23, 7.78, 9.67 | 9.23 |
+| Locks are given back between sweeps | 11.03, 7.45, 9.52 | 9.33 |
+| Twice as many sweeps | 12.25, 7.56, 10.26 | 10.02 |
+
+**None was kept.** The fourth row keeps sending to a member that stands still. The third, fifth and sixth add writes, and twice as many sweeps had cost a full window 5% of its rate.
+Machines that make blocking calls are mostly idle, so the thing to try next is a relay that sweeps more often while it carries little.
+
 ## What is left
 
-A read takes 28 ms and a move 55, of which about 9 each are the wait for a sweep. With 2 billion records and twice the window, another draw gave 17.6 million a second, with a p99 of 150 ms.
-Blocking calls of 4,096 (`--call`) gave 12.1 million. So the protocol has room for the customer's load. What real machines lose beyond this is in their threads and their tunnel, which only they can show.
+In the simulator a read takes 28 ms and a move 55, of which about 9 each are the wait for a sweep. With 2 billion records and twice the window, another draw gave 17.6 million a second, with a p99 of 150 ms.
+Blocking calls of 4,096 (`--call`) gave 12.1 million on 2 billion records, and 10.2 on 128 million. So the protocol has room for the customer's load. What real machines lose beyond this is in their threads and their tunnel, which only they can show.
