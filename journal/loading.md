@@ -6,8 +6,8 @@ Two billion records took 322 s to load on 64 machines, where their links allow a
 On one machine a record costs about 1 CPU-µs in all, so the processor is not the limit.
 
 **None of the changes here has been measured by itself.** They answer waits that only many slow machines cause, and they rest on arithmetic.
-With all of them and the rest of the new engine, 128 million records took 12.1 to 12.4 s in three runs on a bad draw. That is 10.4 million a second, where it had been 6.2.
-On a better draw they took 3.8 to 7.4 s in four runs.
+With all of them and the rest of the new engine, the slowest part loaded its share of 128 million records in 12.5 to 15.8 s in three runs on a bad draw, and in 6.0 to 10.1 s in four on a better one.
+That is 8 to 21 million records a second, where it had been 6.2. The limit is 50 million.
 
 ## What was changed
 
