@@ -85,7 +85,7 @@ So the 108.7 s do not say what was gained, and the earlier build was not run on 
 | Measuring that, and coming down | 9.2 | 2.4, 3.8 | Meetings. |
 | Connecting | 16.5 | 2.7, 5.5 | An exchange of 2.2 GB took 5.3 s, and the last 22,730 moves 5.2. |
 
-A meeting took about 0.45 s there, and a small exchange 0.9. Four changes followed. **None of them had been timed on many machines when this was written.**
+A meeting took about 0.45 s there, and a small exchange 0.9. Four changes followed. The next run had them all, so none was timed by itself.
 
 - A worker had 371 of level 1's vertices in flight, which made one block, so each read and commit waited for the last. Lanes are now opened by links too. The same number of vertices is in flight.
 - Three of the five slowest in the first sweep had been the slowest to withdraw. So the parts are judged once before that sweep.
@@ -95,6 +95,39 @@ A meeting took about 0.45 s there, and a small exchange 0.9. Four changes follow
 To store each edge once, for both of its ends to read, would halve the deposit. By arithmetic a worker would then read eight times its share, which costs a slow machine as much. It was not built.
 
 Level 0 now leaves level 1 a little more to gain. In one local run of 32 workers that was enough for a third level, which took a third of the time and gained 0.0003. So a level must now gain 5% and not 3%, by its share of the edges.
+
+## A second run on 64 machines, and a giant that was none
+
+One run of `aa2d1790` took **78.6 s**, with 13 to 16% of the time stolen, and ended at a modularity of 0.7027. The machines were quicker than before, so that is no measure of the changes either. We have the logs of 62 parts.
+
+| Step | Seconds | A part's own work: median, slowest |
+| --- | --: | --- |
+| Dealing and making the table | 10.6 | Depositing took 5.5. |
+| The first sweep | 9.6 | 5.8, 9.3 |
+| The second | 7.9 | 3.1, 6.8 |
+| Five more | 5.9 | |
+| Contracting and dealing level 1 | 6.8 | |
+| Level 1's three sweeps | 7.1 | |
+| Measuring that, and coming down | 8.2 | Choosing the heirs took 4.7, in five meetings. Of that a part worked 0.4, 1.0. |
+| Weighing and exchanging the inner edges | 5.6 | |
+| **Finding the pieces** | **13.9** | 0.2, 0.4, in 45 meetings. The run before took 1.2 s in one. |
+| Strays and loners | 3.1 | |
+
+**Only the forest has so many meetings**, so this run had a giant and the one before had none. A giant was any community with more than half of one worker's links. Among 512 workers that is a thousandth of the graph,
+or 1.2 million links, which its owner would have judged in a tenth of a second. So the more workers, the smaller the community that sent all of them the long way. We do not know how large this one was. We suppose that it grew in level 1's third sweep.
+
+The rule had weighed only the owner's load, and not what the other way costs. Now a giant must also have 128 links for each pair of workers, counted in whole sixteens, up to 33 million. That is 2.7% of this graph. At the rate of the
+0.2 s above its owner takes 3 s for so many, beside the time to read 50 MB. At 2 billion vertices it is less than the 39 million that each worker has anyway. Below 16 workers nothing changes, so the tests still go through the forest.
+A true giant still takes those meetings. To join the last few pairs at every worker would save perhaps a third of them, and was not built.
+
+Three small changes came with it. **What any of the four gains on many machines had not been timed when this was written.**
+
+- The parts were judged by their withdrawing, and were then not due again until 10 s of work. The first sweep took 9.3. Of its five slowest parts, four were among the five slowest in the second, and were relieved only after the seventh.
+  A judgement by the withdrawing now does not count as the first, so the next comes before the second sweep.
+- The heirs and their totals are written in one load, where they took two.
+- The communities are counted in the meeting that sums the modularity.
+
+The last sweeps of the two levels took 2 s and gained 0.001. We kept them.
 
 ## On one machine
 
@@ -130,4 +163,4 @@ Four other draws, with the rule between the two, had 9 of 24 further below, and 
 
 Two runs of 8.4 million edges that the build before these changes had left in level 0 were restored from a checkpoint, and finished at the usual modularity.
 
-One test failed once. Two parts resumed a run at its last stage, and the first finished before the second's worker had joined. The last stage now waits up to 10 s from a worker's start for a part that holds its place.
+One test failed once. Two parts resumed a run at its last stage, and the first finished before the second's worker had joined. The last stage now waits up to 10 s from a worker's start for a part that holds its place ([bug 395](bugs/bug-395-resumed-run-ends-before-a-part-joins.md)).

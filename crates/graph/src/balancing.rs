@@ -68,6 +68,11 @@ impl Loans {
         )))
     }
 
+    /// The last review has judged by other work than is to come, so the next is due as soon as a first one.
+    pub fn doubt(&mut self) {
+        self.has_judged = false;
+    }
+
     fn adopt(&mut self, crew: &mut Crew, holders: Vec<u32>) {
         let is_borrowed =
             |&it: &usize| holders[it] as usize == crew.rank && holders[it] != crew.view.owners[it];

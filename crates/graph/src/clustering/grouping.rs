@@ -80,11 +80,9 @@ pub fn inherit(
     let heads = own.iter().zip(&heirs).zip(&labels).filter(|&(((group, _), heir), _)| group == heir);
     let totals = above.read(crew, Fetch::TOTALS, heads.clone().map(|(_, it)| it.label))?;
     let mut totals = heads.map(|((_, &heir), _)| share.row(heir)).zip(totals).peekable();
-    level.amend(crew, share, Fetch::TOTALS, entries, |row, entry| {
-        entry.total = totals.next_if(|&(next, _)| next == row).map_or(0, |(_, it)| it.total);
-    })?;
     let mut heirs = own.iter().zip(&heirs).map(|((group, _), heir)| group ^ heir);
-    level.amend(crew, share, Fetch::COARSE, entries, |_, entry| {
+    level.amend(crew, share, Fetch::COARSE_AND_TOTALS, entries, |row, entry| {
+        entry.total = totals.next_if(|&(next, _)| next == row).map_or(0, |(_, it)| it.total);
         if entry.coarse > 0 {
             entry.heir = heirs.next().expect("each group has one");
         }

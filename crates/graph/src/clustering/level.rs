@@ -69,6 +69,7 @@ impl Fetch {
     pub const LABELS: Self = Self { label: true, ..Self::NONE };
     pub const COARSE: Self = Self { coarse: true, ..Self::NONE };
     pub const LABELS_AND_TOTALS: Self = Self { total: true, ..Self::LABELS };
+    pub const COARSE_AND_TOTALS: Self = Self { total: true, ..Self::COARSE };
     pub const MARKS: Self = Self { group: true, ..Self::LABELS };
     pub const MARKS_AND_TOTALS: Self = Self { total: true, ..Self::MARKS };
     pub const ALL: Self = Self { coarse: true, ..Self::MARKS_AND_TOTALS };

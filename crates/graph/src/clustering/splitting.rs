@@ -24,8 +24,14 @@ use crate::crew::Crew;
 /// So many links of each vertex join up most of a giant. Only the time depends on it.
 const SAMPLED_LINKS: usize = 3;
 const BURST_VERTICES: usize = 1024;
-/// A giant has more than this much of the degrees that one worker has.
+/// A giant has more than this much of the links that one worker has.
 const GIANT_SHARE: f64 = 0.5;
+/// It also has more than one worker can take in while the others would hold a forest's 45 meetings. Those are work for each
+/// pair of workers, so this many links count for each pair of sets of so many (journal/fewer-meetings.md).
+const GIANT_LINKS_PER_PAIR: u64 = 1 << 15;
+const PAIRED_WORKERS: usize = 16;
+/// But for that reason no owner takes in more links of one community than this, which need a few hundred megabytes.
+const SPARED_LINKS_MAX: u64 = 1 << 25;
 
 /// Most vertices of a large graph would take five bytes as plain numbers.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -73,7 +79,7 @@ pub fn split(crew: &mut Crew, level: &Level, share: &Share, edges: u64) -> Resul
     let labels = Vec::from_iter(entries.iter().map(|entry| entry.label));
     let (inside, verdicts) = match Atlas::gather(crew, &share.owners, edges, &entries)? {
         Some(atlas) => judge_by_atlas(crew, share, &atlas)?,
-        None => judge_at_owners(crew, level, share, entries, &labels)?,
+        None => judge_at_owners(crew, level, share, edges, entries, &labels)?,
     };
     crew.lap("finding the pieces");
 
@@ -180,10 +186,12 @@ fn judge_at_owners(
     crew: &mut Crew,
     level: &Level,
     share: &Share,
+    edges: u64,
     entries: Vec<Entry>,
     labels: &[u32],
 ) -> Result<(u64, Verdicts)> {
-    let most = GIANT_SHARE * share.scale.graph_degree / share.owners.count as f64;
+    let mean_weight = share.scale.graph_degree / (2 * edges).max(1) as f64;
+    let most = mean_weight * most_links_for_an_owner(2 * edges, share.owners.count, crew.size);
     let own = share.owners.vertices().zip(&entries).filter(|(_, entry)| entry.total as f64 > most);
     let giants = HashSet::from_iter(crew.gather(Vec::from_iter(own.map(|(label, _)| label)))?.concat());
     drop(entries);
@@ -203,11 +211,18 @@ fn judge_at_owners(
     let verdicts = judge(crew, level, received)?;
     let mut verdicts = share.owners.tell(crew, verdicts)?.concat();
     if !giants.is_empty() {
+        crew.lap(format_args!("judging all but {} giants", giants.len()));
         let members = share.owners.vertices().zip(labels).map(|(vertex, &label)| Member { vertex, label });
         let members = Vec::from_iter(members.filter(|it| giants.contains(&it.label)));
         verdicts.extend(judge_in_a_forest(crew, level, share, &members)?);
     }
     Ok((inside, verdicts))
+}
+
+/// A community with more, of a level's `links`, is a giant.
+fn most_links_for_an_owner(links: u64, owners: usize, workers: usize) -> f64 {
+    let spared = GIANT_LINKS_PER_PAIR * ((workers / PAIRED_WORKERS) as u64).pow(2);
+    (GIANT_SHARE * links as f64 / owners as f64).max(spared.min(SPARED_LINKS_MAX) as f64)
 }
 
 /// Finds the pieces of this worker's communities.
@@ -318,4 +333,20 @@ fn inner_edges(
         pairs.extend(block.inner_links(visit, share).map(|(_, neighbour)| (visit.vertex, neighbour)));
     })?;
     Ok(pairs)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn more_workers_make_no_giant_of_a_small_community_and_no_owner_takes_in_a_huge_one() {
+        for owners in [128, 512, 8192] {
+            assert!(most_links_for_an_owner(1_250_000_000, owners, owners) > 4e6);
+        }
+        for owners in [512, 8192] {
+            assert!(most_links_for_an_owner(20_000_000_000, owners, owners) < 4e7);
+        }
+        assert_eq!(most_links_for_an_owner(1600, 8, 8), 100.0);
+    }
 }

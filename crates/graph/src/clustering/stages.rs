@@ -139,6 +139,7 @@ impl Step<'_, '_> {
         // That sweep is the longest, and to fetch and build the rows has shown who is slow.
         if enters {
             self.take_shares()?;
+            self.memory.loans.doubt();
         }
         let share = self.memory.ladder.top();
         let level = Level::create(self.crew, Role::Communities, depth, self.shape())?;
@@ -324,13 +325,8 @@ impl Step<'_, '_> {
         let atlas = Atlas::gather(self.crew, &share.owners, self.state.levels[self.depth()].edges, &entries)?;
         drop(entries);
         let inside = contracting::weigh_inside(self.crew, level, atlas.as_ref(), share, |_, _| {})?;
-        self.modularity(inside, penalty)
-    }
-
-    /// From this worker's part of each term.
-    fn modularity(&mut self, inside: u64, penalty: f64) -> Result<f64> {
         let all = self.crew.reduce((inside, penalty), |one, other| (one.0 + other.0, one.1 + other.1))?;
-        Ok(self.memory.ladder.top().scale.reward(all.0 as f64) - all.1)
+        Ok(share.scale.reward(all.0 as f64) - all.1)
     }
 
     /// The cells of so many communities, if those are to be the next level's vertices.
@@ -414,10 +410,13 @@ impl Step<'_, '_> {
         self.crew.lap("settling the loners");
         (self.tell)(self.crew, self.state, News::Final)?;
         let totals = level.read(self.crew, Fetch::TOTALS, communities.iter().copied())?;
-        let penalty = totals.iter().map(|it| share.scale.penalty(it.total as u64)).sum();
+        let penalty: f64 = totals.iter().map(|it| share.scale.penalty(it.total as u64)).sum();
+        let own = (communities.len() as u64, inside + joined, penalty);
+        let (count, inside, penalty) =
+            self.crew.reduce(own, |one, other| (one.0 + other.0, one.1 + other.1, one.2 + other.2))?;
         // Each of those moves has emptied one.
-        let communities = self.crew.sum(communities.len() as u64)? - moves;
-        self.state.summary.modularity = self.modularity(inside + joined, penalty)?;
+        let communities = count - moves;
+        self.state.summary.modularity = share.scale.reward(inside as f64) - penalty;
         self.state.summary.communities = communities;
         self.state.summary.moves += moves;
         self.say(format!("connecting: {communities} communities, {moves} moves"))
