@@ -120,6 +120,9 @@ The rule had weighed only the owner's load, and not what the other way costs. No
 0.2 s above its owner takes 3 s for so many, beside the time to read 50 MB. At 2 billion vertices it is less than the 39 million that each worker has anyway. Below 16 workers nothing changes, so the tests still go through the forest.
 A true giant still takes those meetings. To join the last few pairs at every worker would save perhaps a third of them, and was not built.
 
+On four cores, 64 workers found Slashdot's pieces in 1.5 s and 40 meetings under a lower bound, and in 0.08 s and one under this, once each. In two runs of a planted graph with 15 million edges, the largest community had 0.7% of the links.
+That share would be 9 million links here. One of those runs lost two workers, and ended at 0.7017 where the other had 0.7023. A separate script found every community of all these runs connected, and the same modularities.
+
 Three small changes came with it. **What any of the four gains on many machines had not been timed when this was written.**
 
 - The parts were judged by their withdrawing, and were then not due again until 10 s of work. The first sweep took 9.3. Of its five slowest parts, four were among the five slowest in the second, and were relieved only after the seventh.
