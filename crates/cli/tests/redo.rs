@@ -78,6 +78,13 @@ impl Logged {
     }
 }
 
+/// No node lives to see another end.
+fn cut_power(sandbox: &Sandbox) {
+    let pids = sandbox.processes();
+    [Signal::STOP, Signal::KILL].into_iter().for_each(|it| pids.iter().for_each(|&pid| signal(pid, it)));
+    wait_until("they have ended", || sandbox.processes().is_empty());
+}
+
 fn records(verification: &Value) -> u64 {
     verification["disks"].as_array().unwrap().iter().map(|disk| disk["records"].as_u64().unwrap()).sum()
 }
@@ -310,9 +317,7 @@ fn up_brings_back_all_that_sync_has_confirmed_after_every_node_was_killed_under_
         client.sync().unwrap();
         (0..3000).for_each(|number| client.submit_update(0, bank.update(number)).unwrap());
         complete(&mut client, 1500);
-        let pids = sandbox.processes();
-        [Signal::STOP, Signal::KILL].into_iter().for_each(|it| pids.iter().for_each(|&pid| signal(pid, it)));
-        wait_until("they have ended", || sandbox.processes().is_empty());
+        cut_power(&sandbox);
 
         up();
         client = connect();
@@ -349,9 +354,7 @@ fn a_restore_leaves_alone_the_logs_of_a_local_cluster_that_waits_for_an_operator
     let run = |arguments: &str| succeed(&mut farline(arguments));
     let steps = ["up --nodes 4", "table create t --records 9 a:u64", "checkpoint", "update t 7.a=5", "sync"];
     steps.into_iter().for_each(|it| _ = run(it));
-    let pids = sandbox.processes();
-    [Signal::STOP, Signal::KILL].into_iter().for_each(|it| pids.iter().for_each(|&pid| signal(pid, it)));
-    wait_until("they have ended", || sandbox.processes().is_empty());
+    cut_power(&sandbox);
     fs::remove_dir_all(sandbox.path("c/data/node-1/redo")).unwrap();
     let advice = String::from_utf8(farline("up --nodes 4").output().unwrap().stderr).unwrap();
     for restore in ["restore --checkpoint newest --confirm-ended", "restore --empty"] {
@@ -376,26 +379,37 @@ fn a_checkpoint_keeps_the_logs_from_coming_back_by_themselves_only_if_it_has_lat
             succeed(Command::new("cp").arg("-a").args([from, to]));
         }
     };
-    let cut_power = || {
-        let pids = sandbox.processes();
-        [Signal::STOP, Signal::KILL].into_iter().for_each(|it| pids.iter().for_each(|&pid| signal(pid, it)));
-        wait_until("they have ended", || sandbox.processes().is_empty());
-    };
     run(&["up --nodes 3", "table create t --records 9 a:u64", "update t 7.a=1", "sync", "checkpoint"]);
-    cut_power();
+    cut_power(&sandbox);
     run(&["up --nodes 3", "update t 7.a=2", "sync"]);
     sandbox.processes().into_iter().for_each(stop);
     copy("redo", "as-if-stuck");
     sandbox.processes().into_iter().for_each(|pid| signal(pid, Signal::CONT));
     run(&["update t 7.a=3"]);
     let name = json(&mut farline("checkpoint"))["name"].as_str().unwrap().to_owned();
-    cut_power();
+    cut_power(&sandbox);
     copy("as-if-stuck", "redo");
     let restore = format!("restore --force --checkpoint {name}");
     fail(&mut farline("up --nodes 3"), &restore);
     assert_eq!(run(&["recover", &restore, "get t 7"]).trim(), "7: a=3");
-    cut_power();
+    cut_power(&sandbox);
     assert_eq!(run(&["up --nodes 3", "get t 7"]).trim(), "7: a=3");
+    run(&["down --discard-checkpoints"]);
+}
+
+#[test]
+fn a_cluster_that_has_come_back_replaces_its_earlier_checkpoints() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+    let run = |steps: &[&str]| steps.iter().for_each(|it| _ = succeed(&mut farline(it)));
+    run(&["up --nodes 3", "table create t --records 9 a:u64"]);
+    for last in ["checkpoint", "sync", "checkpoint"] {
+        run(&["update t 7.a+=1", "sync", last]);
+        cut_power(&sandbox);
+        run(&["up --nodes 3"]);
+    }
+    run(&["checkpoint --keep 1"]);
+    assert_eq!(farline_node::confirmed_checkpoints(&sandbox.path("c/data/node-0")).unwrap().count(), 1);
     run(&["down --discard-checkpoints"]);
 }
 

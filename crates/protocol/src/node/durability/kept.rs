@@ -2,6 +2,7 @@
 
 use crate::model::ids::CutNumber;
 use crate::model::job::RECORDS_ARE_DUE;
+use crate::model::job::StateId;
 use crate::model::metadata::Metadata;
 use crate::model::reach::Origin;
 use crate::node::context::Shared;
@@ -15,7 +16,16 @@ pub fn tell_kept(shared: &Shared, replica: &Replica, asked: Origin) -> Response 
     if metadata.is_restoring() || (shared.is_for_restore && metadata.table_changes == 0) {
         return Response::NotNow(RECORDS_ARE_DUE.into());
     }
-    let restored = metadata.restored_from.filter(|state| state.is_of(asked)).map(|state| state.cut);
+    // A checkpoint that was taken after the last restore has only been named by a recovery, which has kept more.
+    let began = metadata.last_restore.as_ref().map_or(0, |it| it.began);
+    let is_only_named = |state: &StateId| {
+        recovered(metadata, asked).is_some()
+            && state.history == StateId::history_of(asked.cluster, asked.history, began)
+    };
+    let restored = metadata
+        .restored_from
+        .filter(|state| state.is_of(asked) && !is_only_named(state))
+        .map(|state| state.cut);
     Response::Kept(map.cluster, recovered(metadata, asked).into_iter().chain(restored).min())
 }
 

@@ -269,12 +269,17 @@ impl Round {
         stored: &Configuration,
         muster: &mut Muster,
         verdict: &Verdict,
-        catalog: Catalog,
+        mut catalog: Catalog,
     ) -> Result<Stage, Setback> {
         let (findings, shard_count, history) = (self.findings(stored), catalog.facts.shards, self.history);
         if verdict.state.is_some() && shard_count != verdict.shard_count {
             return Err(Setback { reason: "some shards are on no disk".into(), shard_count });
         }
+        // The new cluster descends from the old one's checkpoints as if it had restored the last, and so may replace them.
+        let restore_began = catalog.facts.last_restore.as_ref().map_or(0, |it| it.began);
+        let last_checkpoint =
+            verdict.state.and_then(|state| findings.checkpoint_within(state, restore_began));
+        catalog.facts.restored_from = last_checkpoint.or(catalog.facts.restored_from);
         // Until the store has a map, the nodes take every epoch that it shows for one of a cluster that is gone.
         let (cluster, epoch) = (shared.random.u64(..), self.epoch.next());
         let mut map = Map::first_with_shards(cluster, epoch, shard_count, self.members.clone());

@@ -208,6 +208,17 @@ impl<'a> Findings<'a> {
         later.map(|it| it.0).max_by_key(|it| it.cut)
     }
 
+    /// The last checkpoint since the last restore that has nothing beyond this state.
+    pub fn checkpoint_within(
+        &self,
+        (origin, cut): (Origin, CutNumber),
+        restore_began: u64,
+    ) -> Option<StateId> {
+        let run = StateId::history_of(origin.cluster, origin.history, restore_began);
+        let saved = self.present.iter().flat_map(|it| &it.saved_changes);
+        saved.filter(|it| it.0.history == run && it.1 <= cut).map(|it| it.0).max_by_key(|it| (it.cut, *it))
+    }
+
     /// P10: whether the store has gone back, or else the logs are from before a time without any. Nothing here tells which.
     fn may_be_outdated(&self) -> bool {
         let has_sign = self.stored.stopped.is_some() || self.stocks.iter().any(|it| it.is_passed_over);
