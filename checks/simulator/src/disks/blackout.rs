@@ -213,6 +213,7 @@ impl World {
     ) -> Result<(), Violation> {
         self.new_clerk();
         let (mut deadline, mut troubled_at) = (self.stage.now + COMEBACK_MAX, self.stage.now);
+        let mut has_repaired = false;
         while !self.run_until(millis(200), |world| {
             is_enough(world) || (world.stage.scheduled % 16 == 0 && world.is_serving())
         })? {
@@ -225,6 +226,10 @@ impl World {
             let prospect = leader.cloned();
             if self.remedies_due > 0 || heals_at > Some(now) {
                 (deadline, troubled_at) = (now + COMEBACK_MAX, now);
+            } else if now > deadline && !is_whole && self.config_store.value().is_in_doubt && !has_repaired {
+                // `status` asks for that, and the members that live cannot tell before it that no map can open.
+                self.repair_store()?;
+                (deadline, has_repaired) = (self.stage.now + COMEBACK_MAX, true);
             } else if now > deadline {
                 return Err(format!("the cluster has not come back, and says {prospect:?}"));
             }
