@@ -580,6 +580,13 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 379: an older etcd never got a vote, and `farline start` said nothing](bugs/bug-379-older-etcd-never-votes.md)
 - [Bug 385: a member took differing collective calls for an ordinary change](bugs/bug-385-differing-calls-pass-for-a-change.md)
 - [Bug 390: a group's call in Python met the same pause for ever](bugs/bug-390-group-call-meets-one-pause-for-ever.md)
+- [Bug 392: a stuck or unused redo log came back over a later checkpoint](bugs/bug-392-stuck-log-over-a-later-checkpoint.md)
+- [Bug 393: `status` offered only to lose every table where no disk had a log](bugs/bug-393-no-restore-offered-without-logs.md)
+- [Bug 394: a power cut just after a restore brought back half of it](bugs/bug-394-power-cut-after-a-restore.md)
+- [Bug 396: etcd from before an upgrade made the nodes delete their logs](bugs/bug-396-etcd-from-before-an-upgrade.md)
+- [Bug 397: a restore that was not forced deleted a later cluster's logs](bugs/bug-397-restore-deletes-a-later-log.md)
+- [Bug 398: a recovery waited for ever for a disk that it was told to do without](bugs/bug-398-disk-hangs-in-a-recovery.md)
+- [Bug 399: checkpoints piled up after each recovery](bugs/bug-399-checkpoints-pile-up-after-restarts.md)
 - [Bug 369: a resumed run finished its old graph if a share was behind a link](bugs/bug-369-resumed-run-finishes-an-old-graph.md)
 - [Bug 370: `louvain` cut small components up](bugs/bug-370-small-components-are-cut-up.md)
 - [A slow transaction never committed beside a busy writer](bugs/bug-381-slow-transaction-starves.md)
