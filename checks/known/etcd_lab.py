@@ -20,7 +20,7 @@ from pathlib import Path
 
 from lab import FARLINE, PYTHON, CannotRun, say
 
-SMALL = ["--memory", "256MiB", "--history", "16MiB", "--log", "64MiB", "--agent-threads", "1", "--redo=off"]
+SMALL = ["--memory", "256MiB", "--history", "16MiB", "--log", "64MiB", "--agent-threads", "1"]
 FIRST, LAST = map(int, os.environ.get("PORTS", "10000-32000").split("-"))
 
 
@@ -167,6 +167,7 @@ class Base:
     def node_options(self, number, options):
         given = [
             *SMALL,
+            *("--redo", "off"),
             "--nodes",
             self.count,
             "--machine",
