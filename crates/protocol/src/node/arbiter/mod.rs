@@ -57,7 +57,7 @@ pub struct Arbiter {
     is_behind: bool,
     /// How often it has forgotten all.
     generation: u32,
-    /// The last cut with a blind batch, which may have changed any value that is not here.
+    /// The last cut that may have changed a value that is not here: one with a blind batch, or in which all were forgotten.
     last_blind: CutNumber,
     /// The fields that have been named, which are numbered from 1.
     fields: Vec<(TableId, Span)>,
@@ -93,10 +93,11 @@ impl Arbiter {
         self.values.clock.advance(drafted, settled);
     }
 
-    /// It may forget all: the cut that drops a table has every decision so far, and settles before a writer can join.
-    pub fn forget_table(&mut self, table: TableId) {
+    /// It forgets all. The `cut` that drops the table has every decision so far, so no value is read until that has settled.
+    pub fn forget_table(&mut self, table: TableId, cut: CutNumber) {
         if self.fields.iter().any(|&(known, _)| known == table) {
-            *self = Arbiter { generation: self.generation.wrapping_add(1), ..Arbiter::new(self.values_max) };
+            let generation = self.generation.wrapping_add(1);
+            *self = Arbiter { generation, last_blind: cut, ..Arbiter::new(self.values_max) };
         }
     }
 

@@ -76,6 +76,21 @@ fn a_load_waits_for_no_value_but_a_test_after_it_waits_until_it_has_settled() {
 }
 
 #[test]
+fn a_value_that_a_drop_has_made_it_forget_is_not_read_until_the_drop_has_settled() {
+    let (mut arbiter, metadata) = (Arbiter::new(100), metadata());
+    let raise = || petition([[(7, BELOW, 5), (7, ADD, 1)]]);
+    assert_eq!(arbiter.prepare(&metadata, &mut raise()), Err(Obstacle::Waits));
+    arbiter.await_some();
+    answer_lookups(&mut arbiter, 4);
+    assert_eq!(arbiter.hear(&metadata, &mut raise(), CutNumber(3)).unwrap().refused, 0);
+    arbiter.name_field(TableId(17), Span::new(0, 8));
+    arbiter.forget_table(TableId(17), CutNumber(4));
+    assert_eq!(arbiter.prepare(&metadata, &mut raise()), Err(Obstacle::Waits));
+    arbiter.await_some();
+    assert_eq!(Vec::from_iter(arbiter.lookups.held.iter().map(|it| it.0)), [CutNumber(4)]);
+}
+
+#[test]
 fn many_new_counters_are_asked_for_in_steps_and_each_only_once() {
     let (mut arbiter, metadata, count) = (Arbiter::new(100), metadata(), 3 * ENTRIES_PER_STEP);
     let mut tests = petition((0..2 * count).map(|id| [((id % count) as u64, BELOW, 5)]));

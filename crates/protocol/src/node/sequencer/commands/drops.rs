@@ -72,7 +72,7 @@ impl Drops {
         }
         for table in tables {
             draft.combiner.forget_table(table);
-            draft.arbiter.forget_table(table);
+            draft.arbiter.forget_table(table, draft.cut.number);
             draft.record(Event::Drop(table));
         }
         // The other drops share this eviction.
