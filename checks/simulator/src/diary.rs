@@ -2,6 +2,7 @@
 //!
 //! The protocol's own log lines are counted too, which shows that its rare branches ran.
 
+use crate::Violation;
 use farline_protocol::Time;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -65,12 +66,17 @@ impl Diary {
         }
     }
 
-    /// Enters what the protocol has logged, as said by `process`.
-    pub fn take_logged(&mut self, now: Time, process: impl Debug) {
+    /// Enters what the protocol has logged, as said by `process`. Fails if that has found a post lost.
+    pub fn take_logged(&mut self, now: Time, process: impl Debug) -> Result<(), Violation> {
+        let mut verdict = Ok(());
         for (name, text) in LOGGED.take() {
             self.tell(Detail::Faults, now, format_args!("{process:?}:{text}"));
+            if name.ends_with("post is missing or damaged") {
+                verdict = Err(format!("no fault has cost a post, but {process:?} says:{text}"));
+            }
             *self.logged.entry(name).or_default() += 1;
         }
+        verdict
     }
 
     /// All that has been counted since the last call.

@@ -208,8 +208,11 @@ impl World {
                 } else {
                     self.run_worker(id)
                 };
-                self.stage.diary.take_logged(self.stage.now, id);
+                let logged = self.stage.diary.take_logged(self.stage.now, id);
                 turn?;
+                if !self.network.has_ever_lost_posts() {
+                    logged?;
+                }
             }
             Event::Run(_) => {}
             Event::Alarm(id) => self.stage.check_alarm(id),

@@ -32,6 +32,24 @@ fn a_run_that_measures_finds_reads_that_mix_two_states() {
     assert!(violation.contains("is not from the state that its read was of"), "{violation}");
 }
 
+/// One machine is so starved that its posts and its partners' answers are very late.
+const STARVED: MovesSetup =
+    MovesSetup { starved: Some(2), bounded: true, go_round: true, stewards: true, ..SMALL };
+
+#[test]
+fn a_starved_machine_fetches_its_posts_and_each_is_on_three_partners() {
+    let figures = STARVED.measure(0, Detail::Quiet).unwrap();
+    assert!(figures.counts.contains_key("logged: fetched posts from a partner"), "{figures}");
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn a_run_that_measures_finds_a_post_that_too_few_have() {
+    let result = farline_verbs::rules::Rule::R4.without(|| STARVED.measure(0, Detail::Quiet).map(drop));
+    let violation = result.expect_err("nothing was found");
+    assert!(violation.contains("lacked a post that too few had"), "{violation}");
+}
+
 #[test]
 fn moves_are_answered_rightly_and_machines_that_are_late_show_in_their_waits() {
     let (calm, rough) = (moves(true), moves(false));

@@ -193,6 +193,10 @@ fn a_member_stays_behind(seed: u64) -> Script {
 fn a_member_that_answers_but_stays_behind_for_a_second_breaks_no_promise() {
     let summary = require_all_pass((0..54).map(a_member_stays_behind));
     require_several_times(&summary, &["lag: cuts have closed without a member for 900 ms"]);
+    require_several_times(
+        &summary,
+        &["logged: a cut waits for late posts, since this node or the writers' partners are slow"],
+    );
 }
 
 /// The workers beside them go on reading, while the others go on without them.

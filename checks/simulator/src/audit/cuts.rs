@@ -6,9 +6,11 @@ use crate::plan::SIZEABLE_MIN;
 use crate::stage::ProcessId;
 use crate::world::World;
 use farline_protocol::Time;
-use farline_protocol::map::{COPIES, Map};
+use farline_protocol::map::{COPIES, Map, Teams};
 use farline_protocol::model::bounded::{Refusals, Ruling};
-use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, NodeId, WriterId};
+use farline_protocol::model::ids::{
+    BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, WriterId,
+};
 use farline_protocol::model::metadata::{Cut, Metadata};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -48,6 +50,50 @@ pub struct Cuts {
 impl Cuts {
     pub fn refusals(&self, batch: BatchId) -> Refusals {
         self.refusals.get(&batch).cloned().unwrap_or_default()
+    }
+
+    /// For a fleet, which keeps no cuts and no dead nodes. To be called after each turn of a node. If that has made a cut, each
+    /// member has every post of it, or three of the writer's partners have.
+    pub fn audit_posts(
+        &mut self,
+        now: Time,
+        id: ProcessId,
+        hosts: &BTreeMap<ProcessId, Host>,
+    ) -> Result<(), Violation> {
+        let Some(map) = hosts[&id].node.map().filter(|map| map.lagging_max() > 0) else { return Ok(()) };
+        self.follow(now, &hosts[&id]);
+        self.refusals.clear();
+        for made in std::mem::take(&mut self.made) {
+            let (teams, by_id) =
+                (Teams::of(map), BTreeMap::from_iter(hosts.values().map(|it| (it.member.id, it))));
+            let is_backed = |batch @ (writer_id, ..): BatchId, member| {
+                let has_or_had = |partner: &MemberIndex| {
+                    let host = by_id.get(&map.members[partner.index()].id);
+                    host.is_none_or(|it| {
+                        it.node.epoch() > Some(map.epoch) || it.node.copy_of_post(batch, member).is_some()
+                    })
+                };
+                teams.partners(writer_id).into_iter().flatten().filter(has_or_had).count() >= COPIES
+            };
+            if let Some(host) = hosts.values().find(|host| lacks_posts(host, &made, is_backed)) {
+                return Err(format!(
+                    "cut {} was made when {:?} lacked a post that too few had",
+                    made.cut.number, host.id
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the cuts that a node has made since the last call, if it is the sequencer.
+    fn follow(&mut self, now: Time, Host { node, member, .. }: &Host) {
+        if let Some((map, applied)) = node.map().zip(node.metadata())
+            && map.members[map.sequencer().index()].id == member.id
+            && node.latest_cut() > self.sums.get(&map.epoch).map(|sum| sum.cut)
+        {
+            let cuts = node.held_cuts().filter(|cut| cut.number > map.began);
+            cuts.for_each(|cut| self.note(now, map.epoch, applied, cut));
+        }
     }
 
     fn note(&mut self, at: Time, epoch: Epoch, applied: &Metadata, cut: &Cut) {
@@ -111,15 +157,13 @@ impl World {
     /// To be called after each turn of a node. Nobody applies a cut before three machines have it, and each member
     /// has every post of it, or could fetch that from three others.
     pub fn audit_cuts(&mut self, id: ProcessId) -> Result<(), Violation> {
-        let Host { node, member, .. } = &self.hosts[&id];
+        let host @ Host { node, member, .. } = &self.hosts[&id];
         let Some((map, applied)) = node.map().zip(node.metadata()).filter(|_| self.plan.goes_round) else {
             return Ok(());
         };
-        let is_news = node.latest_cut() > self.cuts.sums.get(&map.epoch).map(|sum| sum.cut);
-        if map.members[map.sequencer().index()].id == member.id && is_news && self.goes_round(map) {
+        if map.members[map.sequencer().index()].id == member.id && self.goes_round(map) {
             let known = self.cuts.made.len();
-            let mut cuts = node.held_cuts().filter(|cut| cut.number > map.began);
-            cuts.by_ref().for_each(|cut| self.cuts.note(self.stage.now, map.epoch, applied, cut));
+            self.cuts.follow(self.stage.now, host);
             self.cuts.made[known..].iter().try_for_each(|made| self.audit_exclusion(map, made))?;
         }
         if (map.epoch, applied.cut) <= self.cuts.applied {

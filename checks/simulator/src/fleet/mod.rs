@@ -21,7 +21,7 @@ mod traffic;
 pub use site::Site;
 
 use crate::Violation;
-use crate::audit::held;
+use crate::audit::{Cuts, held};
 use crate::config_store::Visit;
 use crate::diary::{Detail, Diary};
 use crate::dice::{Dice, micros};
@@ -83,6 +83,7 @@ struct Fleet {
     back_offs: Vec<BackOff>,
     /// Once there is a table.
     ledger: Option<Ledger>,
+    cuts: Cuts,
     tally: Tally,
     next_lookout: Time,
     guides: lookups::Guides,
@@ -119,6 +120,7 @@ impl Fleet {
             stewards: None,
             back_offs,
             ledger: None,
+            cuts: Cuts::default(),
             tally,
             next_lookout: Time::ZERO,
             guides: Default::default(),
@@ -295,7 +297,7 @@ impl Fleet {
         match event {
             Event::Run(id) if self.stage.take_turn(id) => {
                 self.run_process(id)?;
-                self.stage.diary.take_logged(self.stage.now, id);
+                self.stage.diary.take_logged(self.stage.now, id)?;
             }
             Event::Run(_) => {}
             Event::Alarm(id) => self.stage.check_alarm(id),
@@ -315,7 +317,7 @@ impl Fleet {
         if let Some(host) = self.hosts.get_mut(&id) {
             host.run(&mut self.stage, &mut self.network)?;
             host.node.map().into_iter().for_each(|map| self.network.introduce(&self.stage, id, map));
-            return Ok(());
+            return self.cuts.audit_posts(self.stage.now, id, &self.hosts);
         }
         if let Some(stewards) = self.stewards.as_mut().filter(|it| it.has(id)) {
             let (look_up, is_alive) =

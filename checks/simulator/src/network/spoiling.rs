@@ -31,6 +31,10 @@ impl Network {
         self.spoilings.iter().any(|it| it.node == node && it.mishap == Mishap::Vanished && since < it.until)
     }
 
+    pub fn has_ever_lost_posts(&self) -> bool {
+        self.spoilings.iter().any(|it| it.mishap == Mishap::Vanished)
+    }
+
     /// Returns the request that has come to a `node` by this link, unless it is lost.
     pub(super) fn spoil(
         &mut self,

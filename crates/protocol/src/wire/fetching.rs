@@ -44,6 +44,17 @@ pub struct FetchedPost {
     pub entries: Vec<u8>,
 }
 
+impl FetchedPost {
+    fn bytes(&self) -> usize {
+        size_of::<FetchedPost>() + self.entries.len()
+    }
+}
+
+/// Whether the partner that has answered with these `posts` may have left some out.
+pub(crate) fn is_full(posts: &[FetchedPost]) -> bool {
+    posts.iter().map(FetchedPost::bytes).sum::<usize>() >= ANSWER_BYTES
+}
+
 impl CopyQuestion {
     /// Those of the posts of which a partner with these `inboxes` has whole copies.
     pub(crate) fn answer(&self, inboxes: &Region) -> Vec<FetchedPost> {
@@ -57,8 +68,9 @@ impl CopyQuestion {
                 if let Some(entries) =
                     copies.find(|it| it.member == self.member).and_then(|it| it.entries(inboxes))
                 {
-                    bytes += size_of::<FetchedPost>() + entries.len();
-                    posts.push(FetchedPost { writer_id, incarnation, batch, entries });
+                    let post = FetchedPost { writer_id, incarnation, batch, entries };
+                    bytes += post.bytes();
+                    posts.push(post);
                 }
                 if bytes >= ANSWER_BYTES {
                     return posts;

@@ -3,15 +3,17 @@
 //!
 //! It needs no key for that, so it goes on when it has been sealed. It asks each team for all the batches that it has not
 //! found, in all the cuts that it holds. A partner that does not answer, or does not have them, is followed by the next.
+//!
+//! However long that takes, a post counts as lost only when so many partners have answered that one of its three must be among them.
 
 use crate::Time;
-use crate::map::{PARTNERS, Teams};
+use crate::map::{COPIES, PARTNERS, Teams};
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, MemberIndex};
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Cut, Metadata};
 use crate::node::context::{Role, Shared, purpose};
 use crate::timing::{LAG_MAX, RETRY_INTERVAL, RETRY_INTERVAL_MAX, retry_interval};
-use crate::wire::fetching::{CopyQuestion, FetchedPost, Unfound};
+use crate::wire::fetching::{self, CopyQuestion, FetchedPost, Unfound};
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
@@ -34,6 +36,9 @@ struct Asking {
     unanswered: u32,
     in_vain: usize,
     next_question: Time,
+    /// For each partner, the cut that lacked posts when it was last asked, and the last such cut of which it has given all that it has.
+    asked_for: [CutNumber; PARTNERS],
+    exhausted_for: [CutNumber; PARTNERS],
 }
 
 impl Asking {
@@ -57,6 +62,8 @@ pub struct Fetched {
     lacking: CutNumber,
     since: Time,
     is_logged: bool,
+    /// The last cut that has been shown to have lost a post.
+    spoilt: Option<CutNumber>,
 }
 
 impl Fetched {
@@ -77,17 +84,40 @@ impl Fetched {
         }
     }
 
+    pub fn has_lost_a_post(&self, cut: CutNumber) -> bool {
+        self.spoilt == Some(cut)
+    }
+
+    /// To be called when the `cut` has just been found to lack posts, in spite of all that has been fetched.
+    pub fn judge(&mut self, role: &Role, cut: CutNumber) {
+        // E1: a post that the member had not confirmed is on three of the five.
+        let is_exhausted = |asking: &Asking| {
+            asking.exhausted_for.iter().filter(|&&it| it == cut).count() > PARTNERS - COPIES
+        };
+        let is_lost =
+            role.lagging_max == 0 || (self.teams.is_some() && self.askings.iter().all(is_exhausted));
+        if is_lost && self.spoilt.replace(cut) != Some(cut) {
+            tracing::error!(%cut, "not applying a cut, since a post is missing or damaged");
+        }
+    }
+
     /// To be called while the member's next cut lacks posts.
     pub fn ask(&mut self, shared: &mut Shared, role: &Role, holdings: Holdings, outbox: &mut Outbox) {
         let teams = self.teams.take().unwrap_or_else(|| Teams::of(&role.map));
         self.askings
             .resize(teams.all().len(), Asking { last_rank: role.me.index() % PARTNERS, ..Asking::default() });
-        let waited = self.note_wait(shared.now, holdings.1.cut.next());
+        let cut = holdings.1.cut.next();
+        let waited = self.note_wait(shared.now, cut);
         let due = Vec::from_iter(self.askings.iter().map(|asking| shared.is_due(asking.next_question)));
         for (team, batches) in
             self.unfound(&teams, &due, holdings).into_iter().enumerate().filter(|it| due[it.0])
         {
             let (asking, partners) = (&mut self.askings[team], teams.all()[team]);
+            for (exhausted_for, partner) in asking.exhausted_for.iter_mut().zip(partners) {
+                if batches.is_empty() || partner == role.me {
+                    *exhausted_for = cut;
+                }
+            }
             let mut pause = retry_interval(waited, RETRY_INTERVAL);
             if let Some(rank) = asking.next_rank(partners, role.me).filter(|_| !batches.is_empty()) {
                 let (serial, map) = (shared.serials.take(purpose::FETCH), &role.map);
@@ -101,6 +131,7 @@ impl Fetched {
                 );
                 (asking.under_way[rank], asking.last_rank, asking.last_asked) =
                     (Some(serial), rank, shared.clock.now);
+                asking.asked_for[rank] = cut;
                 // It may be this machine that is slow, and five answers would then only make it slower.
                 pause = (pause.max(2 * self.trip) * (1 << asking.unanswered)).min(2 * RETRY_INTERVAL_MAX);
                 asking.unanswered += 1;
@@ -119,9 +150,9 @@ impl Fetched {
                 (asking.in_vain, asking.next_question) = (0, now);
             }
         }
-        let is_amiss = self.askings.is_empty() || now >= self.since + LAG_MAX / 2;
-        if is_amiss && !std::mem::replace(&mut self.is_logged, true) {
-            tracing::error!(%cut, "not applying a cut, since a post is missing or damaged");
+        let is_long = now >= self.since + LAG_MAX / 2 && !self.has_lost_a_post(cut);
+        if is_long && !std::mem::replace(&mut self.is_logged, true) {
+            tracing::warn!(%cut, "a cut waits for late posts, since this node or the writers' partners are slow");
         }
         now - self.since
     }
@@ -164,6 +195,9 @@ impl Fetched {
         }
         let had = self.posts.len();
         if let Some(Ok(Response::Copies(posts))) = words.map(message::decode) {
+            if !fetching::is_full(&posts) {
+                asking.exhausted_for[rank] = asking.asked_for[rank];
+            }
             for FetchedPost { writer_id, incarnation, batch, entries } in posts {
                 let session = metadata.sessions.get(&writer_id).filter(|(writer, _)| *writer == incarnation);
                 if session.is_some_and(|(_, outcome)| batch > outcome.last_batch) {

@@ -194,6 +194,9 @@ impl Applier {
         assert_eq!(cut.number, self.metadata.cut.next(), "cuts are applied in order, and none is skipped");
         self.step_lanes(role, &cut, self.step_records);
         self.lanes.iter_mut().for_each(|lane| lane.history.prefault_ahead(shared));
+        if self.lacks_posts() {
+            self.fetched.judge(role, cut.number);
+        }
         if self.lacks_posts() || !self.lanes.iter().all(Lane::is_finished) {
             self.tail.unapplied.push_front(cut);
             // A post rings no bell when it lands.
@@ -404,13 +407,19 @@ impl Applier {
         let is_applying = self.is_applying();
         if let Some(cut) = self.tail.unapplied.pop_front_if(|_| is_applying) {
             assert!(self.lacks_posts(), "a cut that has been begun is finished before its epoch ends");
-            tracing::error!(cut = %cut.number, "this node's replicas fall behind, since a post is missing or damaged");
+            if self.fetched.has_lost_a_post(cut.number) {
+                tracing::error!(cut = %cut.number, "this node's replicas fall behind, since a post is missing or damaged");
+            } else {
+                tracing::warn!(cut = %cut.number, "this node's replicas fall behind, since the epoch has ended before it could fetch its posts");
+            }
             self.metadata.take(&cut);
         }
         self.inboxes.discard(0..self.inboxes.bytes());
         (self.fetched, self.evicted) = Default::default();
-        for lost in std::mem::take(&mut self.tail).unapplied {
-            tracing::info!(cut = %lost.number, "dropping a stored cut that did not become the last of its epoch");
+        let dropped = std::mem::take(&mut self.tail).unapplied;
+        if let Some(first) = dropped.front() {
+            let later_cuts = dropped.len() - 1;
+            tracing::info!(cut = %first.number, later_cuts, "dropping a stored cut that did not become the last of its epoch");
         }
     }
 

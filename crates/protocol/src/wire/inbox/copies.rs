@@ -77,7 +77,8 @@ pub struct Copy {
 impl Copy {
     /// The copies that a partner has of a batch's posts.
     pub fn all(inboxes: &Region, writer: Session, batch: BatchNumber) -> impl Iterator<Item = Copy> {
-        Row::ALL.into_iter().flat_map(move |row| Copy::all_in(row, inboxes, writer, batch))
+        let is_there = move |row: &Row| row.batch_offset(writer.writer_id, batch) < inboxes.bytes();
+        Row::ALL.into_iter().filter(is_there).flat_map(move |row| Copy::all_in(row, inboxes, writer, batch))
     }
 
     fn all_in(row: Row, inboxes: &Region, writer: Session, batch: BatchNumber) -> impl Iterator<Item = Copy> {
