@@ -152,6 +152,12 @@ partners   bad_witness        WITNESS=1    # after two crashes, a member with a 
 partners   bad_witness        WITNESS=2    # both members fetch their posts of one batch
 partners   bad_witness        WITNESS=3    # every batch and the eviction are applied, in spite of two crashes
 
+# Each copy is sent once.
+parcels    ok
+parcels    bad_lost_copy      WITHOUT_ORDER
+parcels    bad_lost_copy      WITHOUT_DRAINING    # two parcels under way then have one number
+parcels    bad_witness        WITNESS=1    # all are confirmed, after three breaks
+
 # The locks. Intact: the draft with the corrected clauses.
 locks   ok                 HOLDS=2 COMBINED=1 FROZEN
 locks   ok                 HOLDS=3 FROZEN
