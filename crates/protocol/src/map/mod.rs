@@ -6,6 +6,7 @@
 //! back from one that has moved on. The members are sent a `difference` from the last map. A node that has been restarted
 //! speaks with the word of its `predecessor`. Each writer has `partners`. After a power cut, `comeback` draws the first map.
 
+mod alike;
 mod arrangement;
 mod bearing;
 mod comeback;

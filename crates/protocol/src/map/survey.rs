@@ -65,8 +65,10 @@ pub struct Stretch {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
     /// By rising shard.
+    #[serde(with = "super::alike")]
     pub copies: Vec<CopyReport>,
     /// By rising shard.
+    #[serde(with = "super::alike")]
     pub log: Vec<Stretch>,
     /// From which cuts to which it knows that no record of any shard has changed.
     pub unchanged: Vec<Range<CutNumber>>,
