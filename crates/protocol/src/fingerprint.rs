@@ -116,6 +116,7 @@ const FINGERPRINTS: &[&str] = &[
     "f15227491de83aaa",
     "60644dbd4ca2e722",
     "0509133f260fe603",
+    "ef65f58dd1be5aa1",
 ];
 
 #[test]
