@@ -67,3 +67,8 @@ The longer wait is hidden behind the posting, and the fleet does not even count 
 
 In the simulated fleet, which charges no processor time, `bounded` makes 5.9 million and `moves` 8.7 (one draw, `--go-round --scale 32 --window 2048`). The sequencer's machine then sends and receives 215 MB/s, against 160.
 That scale overstates each petition's heading. But a move's petition does take about 11 bytes, so that link is the next limit.
+
+On 64 real machines at aa2d1790, a commit of `bounded` took 121 ms against 27 for `moves`, in a run that had three very slow machines and two changes of map. One guess has yet to be tested.
+A batch waits for the slowest of its values. A round of requests to 64 members puts the next off by 32 ms, and a request that is late is given up, so its values wait for that next round even if its answer comes just afterwards.
+A build in which the late answer still counts, and the repetition goes at once, was to be raced in the fleet. Every draw, old and new, was ended after 100 s without a figure, so it was not taken in.
+It must not take a late answer for a value that has meanwhile come, been forgotten and been awaited again.
