@@ -105,7 +105,7 @@ pub fn run(script: &Script, detail: Detail) -> Report {
             .map(|&index| format!("step {index}: {:?}", script.steps[index]))
             .collect(),
         // A wrong history says more than the stall that it may have led to.
-        violation: world.history.check().and(stopped).err(),
+        violation: world.history.check().and(stopped).err().or(world.lost_post.take()),
         simulated: world.stage.now,
         longest_stall: world.watch.longest_stall,
         fingerprint: foldhash::fast::FixedState::default().hash_one(&world.history),

@@ -54,6 +54,8 @@ pub struct World {
     pub stores: Vec<Store>,
     pub given_up: Vec<GivenUp>,
     pub cuts: Cuts,
+    /// The first post that a node has found lost without cause. The run goes on, to show what harm follows.
+    pub lost_post: Option<Violation>,
     pub unsettled: Vec<Unsettled>,
     /// Every map that has opened, and when.
     pub maps: Vec<(Time, Arc<Map>)>,
@@ -98,6 +100,7 @@ impl World {
             stores: Vec::new(),
             given_up: Vec::new(),
             cuts: Cuts::default(),
+            lost_post: None,
             unsettled: Vec::new(),
             maps: Vec::new(),
             addresses: Vec::new(),
@@ -210,8 +213,8 @@ impl World {
                 };
                 let logged = self.stage.diary.take_logged(self.stage.now, id);
                 turn?;
-                if !self.network.has_ever_lost_posts() {
-                    logged?;
+                if self.lost_post.is_none() && !self.network.has_ever_lost_posts() {
+                    self.lost_post = logged.err().map(|it| format!("at {:?}: {it}", self.stage.now));
                 }
             }
             Event::Run(_) => {}
