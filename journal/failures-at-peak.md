@@ -41,7 +41,7 @@ That overlooked the workers. When a whole machine stops, its writers' locks stay
 | --- | --- |
 | 450 ms whenever a lock is awaited. | Under `moves` some lock always is, so that is the old rule with its changes of map. |
 | Let an eviction free the locks at each replica that has applied it. | It is the real cure, and design E allows for it. It changes D8 and E12, and was not modelled or built. |
-| 650 ms while the combiner waits for a lock, and otherwise a second. | Chosen. It leaves a fifth of the 2 s spare, and a load, which takes no locks, keeps its second. |
+| 650 ms while the combiner waits for a lock, and otherwise a second. | Built, and [taken out again](#on-64-machines). It was meant to leave a fifth of the 2 s spare, while a load, which takes no locks, kept its second. |
 
 ## Fewer changes of map
 
@@ -99,6 +99,30 @@ A rehearsal with 34 nodes on 32 quiet cores printed nothing within 130 s, with t
 
 On a draw of 64 machines that lost 26% of their time, five runs with the second of standing still set no member aside, through loads of 128 million records and 12 to 36 s of moves. The earlier build took 11 maps in its one run there.
 One of those was begun again by a rival. With no fault at all, the median machine's longest wait was 1.5 to 2.9 s, so such a draw cannot show the 2 s.
+
+## On 64 machines
+
+These are single runs of `aa2d1790` with 2 billion records, in a closed loop. The worst machines lost 40% of their time. Neither run had a violation.
+
+| Fault | Longest wait of others, s | The rate | Three copies after, s |
+| --- | --: | --- | --: |
+| A member is frozen for 3 s | **3.1** | 80% for a second after 2.2 s | |
+| The sequencer and another are destroyed | **3.2** | 63 to 67% while they trail, and **35%** during the rebuild | **67** |
+
+**All three targets are missed.** The 650 ms did not bring the 2 s. The rebuild began 5.4 s after the fault, and its slowest copy took 61 s, although by then it no longer gave way. Evening out ended after 94 s.
+During the rebuild a commit took 121 ms, where it takes 27 in calm. We take the cause to be that each new replica is its shard's spare, so that every batch waits for most of the cluster again, and behind those members' copies. That was not traced.
+The simulated fleet had forecast twice that rate. The next thing to build is a way round a slow spare, such as two spares of which either will do.
+
+Five minutes with no fault made 7.4 to 8.3 million moves a second while nobody trailed, and the load set nobody aside. But three slow machines were then set aside five times:
+
+| Cause | Times | It trailed for, s | M moves/s meanwhile |
+| --- | --: | --- | --- |
+| It stood still for 672 ms while a lock was awaited. | 1 | 10 | 1.4 to 3.8 |
+| Its probes were slow for a second. | 1 | 33, as a relapse | 2.6 to 4.1 |
+| It was a second behind the cuts. | 3 | 3, 3, and 31 as a relapse | 4.6 to 6.8 |
+
+So a member that trails costs far more there than the 5% of one quiet machine, and more than a slow member that stays. Three things were changed for that, and had not been run on many machines when this was written.
+The 650 ms are gone. Among over 32 members, one that still answers may lag for 2 s. And where such a cluster goes round, a relapse no longer keeps a member out for 30 s.
 
 ## The memory that kept rising
 
