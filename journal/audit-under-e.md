@@ -104,3 +104,20 @@ The last eight runs, on `b22a400e`, waited 1.5 s at most. Five more runs were en
 
 It left these leads. Freezes of 50 to 700 ms on several members changed the map about once a second, and updates then waited up to 7.8 s, perhaps because silence is now limited to 450 ms. From reading alone, a post from a broken link
 might land late on a place that has been used again, and cost one copy. It did not try an upgrade from 3f631199, an etcd that goes back, or the groups' fence.
+
+## New seeds on the new core
+
+Issue 61 asks for 50,000 seeds with eight members or more on the final core. **These are far fewer, and none is of the last build.** They are from the ranges that go round, and from the older ranges with `--go-round`. None gave a wrong answer or too few copies.
+
+| Build | Seeds | With stewards | Failures |
+| --- | --: | --: | --- |
+| `f4fb3a5a` | 2,200 | 0 | Three [waits after an overload](known-issues-again.md#with-design-e), among the only 100 seeds of that range that were run. |
+| `b26e2f8c`, and that change on an earlier trunk | 1,400 | 600 | |
+| `b221ee08` | 3,300 | 1,300 | |
+| `f5d16901` | 1,200 | 600 | |
+| `c0fb4436` | 1,000 | 400 | Seed 20000108998, which is open. |
+
+All but the first row had the stricter audit.
+
+In seed 20000108998, drains leave three machines, and one of those then loses a post that it has confirmed. It cannot apply that cut, and slowness never takes a cluster below three machines, so updates wait.
+They had waited for 4 s when the run was failed, and nothing suggests that they would have gone on. It fails without stewards too, and at `f5d16901`.
