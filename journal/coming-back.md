@@ -46,7 +46,27 @@ The Slurm script turns the log off. Its folder is on one file server, and the ne
 
 ## What was measured
 
-FIGURES
+All of this ran on four cores of a shared machine. The timings are of the release build of aa2d1790.
+
+| What | Target | Found |
+|---|---|---|
+| How far `durable` is behind, with three nodes at 95,000 moves a second each | Under 1 s | 0.25 s at the median, and 0.48 s at most, in two runs |
+| The same with twelve nodes, at only 58,000 moves a second in all | | 0.25 s, and 0.48 s at most, in one run |
+| The nodes' CPU-µs for a move, off and on in turn, with five nodes at about 100,000 moves a second each | At most 1 more | 3.67 and 4.26, 3.31 and 3.59, 3.23 and 3.78 |
+| Three nodes whose every sync takes 4 s, at 300,000 moves a second offered | No slower | 272,000 to 287,000, against 280,000 to 297,000 with no log. The p99 was 3 to 24 ms, against 4 to 21. |
+| Three nodes come back with 1, 2 and 4 GiB each | 4 GiB in under 30 s | 5.4, 8.9 and 14.7 s, once each. The logs were in memory (tmpfs), so no disk's speed is in that. |
+
+At a fixed rate below the limit, the CPU for a move varied from 3.3 to 6.3 µs with the size of the cuts, which hid the log's cost. So that was measured at full load.
+
+Twelve nodes were killed ten times under `farline-ledger`. They came back in 2 to 4 s with all that `sync` had confirmed, and had lost at most 74 ms of updates.
+A folder that 3f631199 had stopped came back whole, and did again after a kill of all processes and after a stop into the logs.
+
+The simulator ran 2,300 seeds with failing disks and power cuts, against a target of 20,000: 1,400 at b1158cd2, and 800 and 100 just before c80bba35 and d88c8f19 were rebased.
+None lost anything. Three failed, all in the simulator itself. In 31000000557 and 31000001081 nothing had ever been durable, and the judge took the new, empty cluster for a recovery.
+In 31000001520 etcd had gone back, and the simulated operator did not know the `repair` that `status` asks for.
+
+The walk ran 46 seeds with power cuts, four of them with fewer steps, against a target of 200. None broke a promise. Five stalled. Four of those were three machines of which one rebooted as etcd forgot,
+which needs a repair without the log too. In seed 31, etcd found no quorum after two machines came back with old disks, and the cause of that is not known.
 
 ## What is left
 
