@@ -101,6 +101,10 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [two-lock-words.md](two-lock-words.md): a lock is any two of three words.
 - [waits-in-the-client.md](waits-in-the-client.md): the waits in the client.
 - [where-the-time-goes.md](where-the-time-goes.md): where the time goes on 64 machines.
+- [failures-at-peak.md](failures-at-peak.md): failures at peak traffic.
+- [stewards.md](stewards.md): stewards.
+- [testing-the-redo-log.md](testing-the-redo-log.md): testing the redo log from outside.
+- [updates-in-columns.md](updates-in-columns.md): updates in columns.
 - [missing-posts.md](missing-posts.md): telling a missing post from none.
 - [turns-for-transactions.md](turns-for-transactions.md): turns for transactions that keep losing.
 - [handles-rounds-and-inputs.md](handles-rounds-and-inputs.md): handles, rounds and inputs: a group is told, and does not guess.
@@ -587,6 +591,10 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 397: a restore that was not forced deleted a later cluster's logs](bugs/bug-397-restore-deletes-a-later-log.md)
 - [Bug 398: a recovery waited for ever for a disk that it was told to do without](bugs/bug-398-disk-hangs-in-a-recovery.md)
 - [Bug 399: checkpoints piled up after each recovery](bugs/bug-399-checkpoints-pile-up-after-restarts.md)
+- [Bug 391: a slow node said that a post was missing or damaged](bugs/bug-391-late-post-passes-for-a-lost-one.md)
+- [Bug 395: a resumed run ended before another part's worker had joined](bugs/bug-395-resumed-run-ends-before-a-part-joins.md)
+- [Bug 400: the arbiter could read a counter's old value while a table was dropped](bugs/bug-400-value-read-during-a-drop.md)
+- [Bug 401: after two crashes, the answers to probes crowded out the updates](bugs/bug-401-inventories-crowd-out-updates.md)
 - [Bug 369: a resumed run finished its old graph if a share was behind a link](bugs/bug-369-resumed-run-finishes-an-old-graph.md)
 - [Bug 370: `louvain` cut small components up](bugs/bug-370-small-components-are-cut-up.md)
 - [A slow transaction never committed beside a busy writer](bugs/bug-381-slow-transaction-starves.md)

@@ -1,6 +1,6 @@
 //! How the lists of an inventory are sent: the entries that differ only in their shards are given once.
 //!
-//! Every answer to a probe has them, so after two crashes they would be most of a machine's traffic (bug 392).
+//! Every answer to a probe has them, so after two crashes they would be most of a machine's traffic (bug 401).
 
 use super::{CopyReport, Stretch};
 use crate::model::ids::ShardId;

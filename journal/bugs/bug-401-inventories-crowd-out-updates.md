@@ -1,4 +1,4 @@
-# Bug 392: after two crashes, the answers to probes crowded out the updates
+# Bug 401: after two crashes, the answers to probes crowded out the updates
 
 Seed 16 of `overload-replaces-a-member.ron` failed at a6f4fe88, with a wait of 5.05 s. Two nodes crash at the end of an overload, and a machine with two nodes and three workers must then take over.
 
