@@ -302,8 +302,9 @@ impl ClientEngine {
         guard: Option<Place>,
     ) {
         self.shared.stage_times.note_updates(1);
+        let may_be_entrusted = errand == Errand::Update && entrusted::Entrusted::has_time(&time);
         let time = time.start..time.end.saturating_sub(self.excused);
-        self.admit((errand, errand == Errand::Update), &[token], time, update.as_rows(), guard);
+        self.admit((errand, may_be_entrusted), &[token], time, update.as_rows(), guard);
     }
 
     /// Carries out many updates of one form, each as a step of its own. They have one of the `tokens` each.
@@ -312,8 +313,9 @@ impl ClientEngine {
         assert_eq!(tokens.len(), rows.count, "each update has a token");
         if rows.count > 0 {
             self.shared.stage_times.note_updates(rows.count);
+            let may_be_entrusted = entrusted::Entrusted::has_time(&time);
             let time = time.start..time.end.saturating_sub(self.excused);
-            self.admit((Errand::Update, true), tokens, time, rows, guard);
+            self.admit((Errand::Update, may_be_entrusted), tokens, time, rows, guard);
         }
     }
 

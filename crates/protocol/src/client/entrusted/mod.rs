@@ -70,6 +70,12 @@ impl Entrusted {
         self.updates == 0 && self.handed_back.is_empty()
     }
 
+    /// Whether an update leaves a steward enough `time`, which must still be as its caller has given it.
+    #[inline]
+    pub fn has_time(time: &Range<Time>) -> bool {
+        time.end.saturating_sub(time.start) >= ENTRUSTED_MAX + DEADLINE_MARGIN
+    }
+
     /// Keeps the updates for the steward, if that could take them.
     #[inline]
     pub fn takes(&mut self, tokens: &[Token], time: &Range<Time>, rows: Rows, guard: Option<Place>) -> bool {
@@ -77,7 +83,6 @@ impl Entrusted {
         let suits = self.pipe.leave != Leave::None
             && (1..=STEPS_MAX).contains(&rows.form.steps().len())
             && rows.form.bounded().fetches == 0
-            && time.end.saturating_sub(time.start) >= ENTRUSTED_MAX + DEADLINE_MARGIN
             && self.updates + rows.count <= UPDATES_MAX
             && self.steps + steps <= ALL_STEPS_MAX;
         if suits {

@@ -6,7 +6,7 @@ use farline_protocol::client::steward::{Steward, WorkerId};
 use farline_protocol::client::{Done, Leave, Token};
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use farline_protocol::wire::message::Command;
-use farline_protocol::wire::steward::{Duty, Mail, message_words};
+use farline_protocol::wire::steward::{Duty, Mail, ToSteward, message_words, open};
 
 stories! {
     S1: a_steward_that_wakes_does_not_carry_out_what_has_been_recalled,
@@ -121,6 +121,18 @@ impl Machine {
         self.run(1000);
         (self.rig.count_on(1, self.table), self.rig.client.next_done())
     }
+}
+
+#[test]
+fn a_worker_that_has_rested_for_longer_than_its_timeout_still_entrusts_its_updates() {
+    let mut machine = Machine::new(Duty::Updates);
+    machine.rig.client.postpone_deadlines(std::time::Duration::MAX / 2);
+    machine.sent.clear();
+    machine.rig.begin_adding(machine.table, 0..4);
+    machine.run(1);
+    machine.run(1);
+    let is_updates = |it: &Vec<u64>| matches!(open(it), Some((ToSteward::Updates { .. }, _)));
+    assert!(machine.sent.iter().any(is_updates));
 }
 
 /// The pipe closes at the worker's end alone, so that it recalls the session at once.
