@@ -152,3 +152,11 @@ These ran on the same machines, once each, on 128 million records.
 | A member is frozen for 3 s. | 4.3 M | 3.1 s | 2.2 s | |
 | Four workers are paused for 4 s, and two are killed. | 5.6 M | 2.9 s in the next 42 s, which had two changes of map | 5.1 s | |
 | The sequencer's machine and another are destroyed. | 6.2 M | 3.2 s | Not in the 64 s that were left, which kept 35% | 93 s |
+
+### The fifth look
+
+A member of a large cluster may now lag for 2 s, and is taken back at once. The question was whether that ends the tail above, on a second draw. It lost 14% of its time, like the last, but its bare trips took half as long again.
+
+**`cc6ea5da` made 5.09 million moves and 35.8 million reads a second for five minutes on 2 billion records, with a p99 of 411 ms.** The threads' counters showed why: the steward of updates had run on only 7 machines of 64.
+Those were the last to finish loading. The others had waited for over 27 s, and a client's rests move its deadlines, which the test for enough time took for a timeout that had run out. So they never entrusted an update again.
+The run with faults above had the same trouble on 37 machines, which nobody had noticed. What does the same run make on the same machines once that is mended?

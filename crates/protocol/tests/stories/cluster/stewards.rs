@@ -6,7 +6,8 @@ use farline_protocol::client::steward::{Steward, WorkerId};
 use farline_protocol::client::{Done, Leave, Token};
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use farline_protocol::wire::message::Command;
-use farline_protocol::wire::steward::{Duty, Mail, ToSteward, message_words, open};
+use farline_protocol::wire::steward::{Duty, Mail, message_words};
+use std::time::Duration;
 
 stories! {
     S1: a_steward_that_wakes_does_not_carry_out_what_has_been_recalled,
@@ -124,15 +125,15 @@ impl Machine {
 }
 
 #[test]
-fn a_worker_that_has_rested_for_longer_than_its_timeout_still_entrusts_its_updates() {
+fn a_worker_that_has_rested_for_long_still_entrusts_its_updates() {
     let mut machine = Machine::new(Duty::Updates);
-    machine.rig.client.postpone_deadlines(std::time::Duration::MAX / 2);
-    machine.sent.clear();
-    machine.rig.begin_adding(machine.table, 0..4);
-    machine.run(1);
-    machine.run(1);
-    let is_updates = |it: &Vec<u64>| matches!(open(it), Some((ToSteward::Updates { .. }, _)));
-    assert!(machine.sent.iter().any(is_updates));
+    machine.rig.client.postpone_deadlines(Duration::from_secs(1));
+    machine.is_away = true;
+    machine.rig.begin_adding_until(machine.table, 0..4, machine.rig.now() + Duration::from_secs(3));
+    machine.run(20);
+    assert_eq!(machine.rig.count_on(1, machine.table), Some(1), "the worker has made it itself");
+    machine.is_away = false;
+    machine.assert_happens_once();
 }
 
 /// The pipe closes at the worker's end alone, so that it recalls the session at once.
