@@ -102,7 +102,8 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [waits-in-the-client.md](waits-in-the-client.md): the waits in the client.
 - [where-the-time-goes.md](where-the-time-goes.md): where the time goes on 64 machines.
 - [failures-at-peak.md](failures-at-peak.md): failures at peak traffic.
-- [stewards.md](stewards.md): stewards.
+- [stewards.md](stewards.md): the engines that a machine's workers share.
+- [testing-stewards-and-locks.md](testing-stewards-and-locks.md): an outside test of the stewards and the locks.
 - [testing-the-redo-log.md](testing-the-redo-log.md): testing the redo log from outside.
 - [updates-in-columns.md](updates-in-columns.md): updates in columns.
 - [missing-posts.md](missing-posts.md): telling a missing post from none.
@@ -595,6 +596,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 395: a resumed run ended before another part's worker had joined](bugs/bug-395-resumed-run-ends-before-a-part-joins.md)
 - [Bug 400: the arbiter could read a counter's old value while a table was dropped](bugs/bug-400-value-read-during-a-drop.md)
 - [Bug 401: after two crashes, the answers to probes crowded out the updates](bugs/bug-401-inventories-crowd-out-updates.md)
+- [Bug 402: a worker that had rested for long never used its steward again](bugs/bug-402-rested-worker-entrusts-nothing.md)
 - [Bug 369: a resumed run finished its old graph if a share was behind a link](bugs/bug-369-resumed-run-finishes-an-old-graph.md)
 - [Bug 370: `louvain` cut small components up](bugs/bug-370-small-components-are-cut-up.md)
 - [A slow transaction never committed beside a busy writer](bugs/bug-381-slow-transaction-starves.md)

@@ -150,8 +150,8 @@ These ran on the same machines, once each, on 128 million records.
 | Fault | Rate before | Longest wait on other machines (aim 2 s) | 80% of the rate after (aim 5 s) | Three copies after (aim 60 s) |
 | --- | --: | --: | --- | --- |
 | A member is frozen for 3 s. | 4.3 M | 3.1 s | 2.2 s | |
-| Four workers are paused for 4 s, and two are killed. | 5.6 M | 2.9 s in the next 42 s, which had two changes of map | 5.1 s | |
-| The sequencer's machine and another are destroyed. | 6.2 M | 3.2 s | Not in the 64 s that were left, which kept 35% | 93 s |
+| Four workers are paused for 4 s, and two are killed. | 5.6 M | 1.9 s in the next 18 s, against 1.6 s just before | 5.1 s | |
+| The sequencer's machine and another are destroyed. | 6.2 M | 3.2 s | Not in the 64 s that were left, which kept 35% | 67 s |
 
 ### The fifth look
 
@@ -160,3 +160,45 @@ A member of a large cluster may now lag for 2 s, and is taken back at once. The 
 **`cc6ea5da` made 5.09 million moves and 35.8 million reads a second for five minutes on 2 billion records, with a p99 of 411 ms.** The threads' counters showed why: the steward of updates had run on only 7 machines of 64.
 Those were the last to finish loading. The others had waited for over 27 s, and a client's rests move its deadlines, which the test for enough time took for a timeout that had run out. So they never entrusted an update again.
 The run with faults above had the same trouble on 37 machines, which nobody had noticed. What does the same run make on the same machines once that is mended?
+
+**`aecc7c16` made 5.27 million moves and 37.1 million reads a second, with a p99 of 738 ms.** All 64 stewards ran, and a move took 31 CPU-µs where it had taken 37. But the draw had worsened: 17% was stolen, and one machine's bare trips took 495 ms at their slowest 1%.
+
+| Phase | The limit | Half / 90% / all done, s | Computing | Sending | On disk | Stolen | Waiting | What for, and why the last were last |
+| --- | --- | --- | --: | --: | --: | --: | --: | --- |
+| Found | About 1 s | 3.9 / 4.0 / 4.4 | 2% | 3% | 0 | 5% | 90% | The founders gather. |
+| Load | 40 s | 163 / 172 / **194** | 15% | 18% | 0 | 17% | 50% | Commits, through 14 changes of map. The last three machines lost 46 to 48% to their hosts. |
+| Move | 27 M a second | **5.27 M a second** | 24% | 22% | 0 | 17% | 37% | Trips, 14 more changes of map, and a rebuild that lasted throughout. |
+| Audit | 13 s | 25.9 / 26.0 / 26.1 | 9% | 14% | 0 | 13% | 64% | Reads. All end at a barrier. |
+
+A move took 111 ms typically: 4 in the queue, 16 for the lock, 45 for the posts and 67 for the commit, as means. A read took 43 ms, and 203 for the slowest 1%. The longest wait was 11.5 s, with no fault but the hosts' own.
+
+These ran once each on the same machines, on 128 million records, with `cc6ea5da` unless they say otherwise. No run had a violation.
+
+| Run | M moves/s | Move p50 / p99, ms | Queue, lock, post, commit | Longest wait, s |
+| --- | --: | --- | --- | --: |
+| Window 4,096 | 6.69 | 166 / 455 | 1, 31, 60, 80 | 1.7 |
+| `3f631199`, window 2,048 | 2.64 | 285 / 505 | 11, 22, 77, 175 | 1.3 |
+| `bounded`, window 2,048 | 1.52 | 382 / 2,164 | 14, 63, 75, 298 | 6.3 |
+
+`louvain` of 125 million vertices took 93 s there.
+
+## What stands in the way
+
+1. **The load sets members aside, and one of them is then replaced.** In both runs of the fifth look that happened before the first move, so a rebuild ran for all five minutes. Its spares are on the commits' path: a commit took 67 to 88 ms, against 27 on a whole cluster.
+   The same cost leaves 35% of the rate after two machines are lost.
+2. **The longer lag has shown no gain, and taking a member back at once may do harm.** One machine was set aside and taken back four times in 45 s, and the rate was 1 to 5 million meanwhile. The two policies have not run in turn on one draw.
+3. **A trip waits for a sweep.** It takes 29 to 35 ms where a bare one takes 5 to 7. More sweeps cost packets, which lost on the worst draw.
+4. **The sequencer's thread and link** bound `bounded`, and the slowest holder of a lock bounds a large call.
+
+## One machine
+
+This is `0dc8cf44` in turn with 3f631199 on 32 quiet cores, with five nodes and three runs of 4 s each.
+
+| Work | 3f631199, M a second | Now | 3f631199, CPU-µs a move | Now |
+| --- | --- | --- | --- | --- |
+| `moves` | 3.12, 3.13, 3.42 | 3.66, 3.61, 3.77 | 7.7, 7.8, 7.2 | 6.8, 7.0, 6.7 |
+| By the relay under TLS | 1.54, 1.56, 1.48 | 1.84, 1.93, 1.89 | 11.3, 11.7, 11.5 | 10.4, 10.7, 10.6 |
+| `bounded` | 2.14, 2.26, 2.37 | 2.53, 2.48, 2.45 | 10.2, 9.8, 9.5 | 9.0, 9.1, 9.1 |
+
+Before the stewards, but with two lock words and overlapping cuts, twelve nodes with stalls of 300 ms kept 74, 72 and 71% of their calm rate, with a p99 of 27 to 28 ms. `66a5396a` kept 36%, at 302 ms.
+Calm, they made 741,000 to 822,000 a second against its 809,000 to 840,000. Neither has been measured again.
