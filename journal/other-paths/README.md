@@ -3,5 +3,5 @@
 These patches are not in the product, and may need work before they apply.
 
 - `sweeps-and-copies.patch` lets the relay's budget and the partners' copies change during a run, and records what is sent. [The defaults won](../bytes-of-a-move.md).
-- `crowd-gives-way.patch` has idle clients give way to starved ones after a failover. [It showed no gain](../failures-at-peak.md).
+- `crowd-gives-way.patch` has idle clients give way to starved ones after a failover. [No gain has been shown](../failures-at-peak.md).
 - `late-lookups.patch` has other ways to read the arbiter's values. [It has not been measured](../looking-ahead.md).
