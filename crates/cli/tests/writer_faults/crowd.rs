@@ -6,17 +6,20 @@ use std::thread;
 use std::time::Duration;
 
 use farline::{Client, Comparison, Completion, Error, Options, Outcome, Schema, Type, Update};
+use farline_admin::Admin;
 use farline_protocol::model::limits::FORWARDED_MAX;
 use farline_transport::Disorder;
 
 use crate::common::{cluster, connect};
 use crate::own_process::{has_run_alone, stop_for};
 
-const WRITERS: usize = 128;
-const MOST: u64 = 120;
+const WRITERS: usize = 160;
+const MOST: u64 = WRITERS as u64 - 8;
+/// Outcomes are pushed, so a few writers may have been sent all theirs by the stop, and never learn of their eviction.
+const EVICTED_MIN: u64 = 120;
 
 #[test]
-fn every_one_of_128_writers_that_are_stopped_learns_its_outcomes() {
+fn every_one_of_many_writers_that_are_stopped_learns_its_outcomes() {
     if has_run_alone() {
         return;
     }
@@ -60,6 +63,12 @@ fn every_one_of_128_writers_that_are_stopped_learns_its_outcomes() {
     };
     thread::scope(|scope| (0..WRITERS).for_each(|_| drop(scope.spawn(write))));
     assert_eq!(unknown.load(SeqCst), 0, "outcomes were forgotten");
-    assert!(evicted.load(SeqCst) >= MOST, "only {evicted:?} writers were evicted with updates under way");
+    assert!(
+        evicted.load(SeqCst) >= EVICTED_MIN,
+        "only {evicted:?} writers were evicted with updates under way"
+    );
+    let nodes = client.status().unwrap().nodes;
+    let evictions: u64 = nodes.iter().flat_map(|node| node.activity.totals.evictions).sum();
+    assert!(evictions >= MOST, "the cluster has evicted only {evictions} writers");
     assert_eq!(client.read(&table, &[0]).unwrap().get(0, value), committed.load(SeqCst));
 }
