@@ -43,6 +43,13 @@ were written. Their checks are the same, but they say nothing of today's default
   while the member still counted as lost, probably since all those updates had been acknowledged before the pause. It now sends more if the map makes no cuts.
 - A test expected a lane's panic on the thread `applier-0`, which is now the node's own.
 
+## Later checkpoints and hung disks
+
+- `a_disk_that_stops_answering_fails_the_checkpoint` required what bug 404 is. It now hangs three disks in turn: the first two are left out and named, the full checkpoint stays, and the third fails it.
+- `a_checkpoint_keeps_the_logs_from_coming_back_by_themselves_only_if_it_has_later_updates` ran the two commands of bug 403. It now requires that the first is refused, and reads during the one that is advised.
+- `logs_from_before_a_time_without_any_do_not_come_back_by_themselves` now expects the later checkpoint to be named, and a plain `recover` to be refused.
+- The story `a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log` now requires that the order has `--force`.
+
 ## The crowd of stopped writers
 
 `every_one_of_128_writers_that_are_stopped_learns_its_outcomes` failed in 13 of 32 runs on full cores. The one failure that was read had 117 writers that noticed their eviction, where it needed all of its first 120.

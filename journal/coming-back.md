@@ -73,5 +73,4 @@ which needs a repair without the log too. In seed 31, etcd found no quorum after
 - The design's last step is not done. Guessing the newest checkpoint, restoring a cluster that does not serve, resuming and removal for room all remain, since `--redo off`, Slurm and a stuck log still use them.
   The table above is the price of having two ways to come back.
 - A log in a folder of its own (`--redo DIRECTORY`) is not marked when the log is turned off.
-- One hung disk makes a stop refuse updates for a minute, and then fail. With stuck logs, a restore waits out its `sync` in silence.
 - After a stop into the logs, nodes that are started by hand with `--redo off` do not say that the logs are what they wait for.

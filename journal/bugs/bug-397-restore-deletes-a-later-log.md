@@ -8,4 +8,4 @@ Found by a tester of [power cuts](../coming-back.md).
 
 **Fix.** Any log that the store has not given up counts, and `status` says how to bring it back.
 
-**Test.** The tester's script passed after the fix. It has no test in the suite.
+**Test.** `a_restore_leaves_alone_the_logs_of_a_later_cluster_than_the_store_names` in `crates/cli/tests/redo.rs`.

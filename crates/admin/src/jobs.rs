@@ -2,10 +2,11 @@
 
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
-use farline_protocol::map::Map;
+use farline_protocol::map::{COPIES, Map};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{
-    self, ALREADY_SCANNING, AT_A_LIMIT, Job, JobResult, NO_DATA_DIRECTORY, OVERTAKEN_BY_UPDATES, UNKNOWN_JOB,
+    self, ALREADY_SCANNING, AT_A_LIMIT, DISK_HANGS, Job, JobResult, NO_DATA_DIRECTORY, OVERTAKEN_BY_UPDATES,
+    UNKNOWN_JOB,
 };
 use farline_protocol::timing::{SILENCE_LIMIT, STANDSTILL_MAX};
 use farline_protocol::wire::message::{Request, Response};
@@ -15,7 +16,7 @@ use std::time::{Duration, Instant};
 
 /// How long a node that is needed, or that the map calls active, may leave all requests unanswered.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// How long a job may go without progress, at least. Up to [`STANDSTILL_MAX`] it is twice the client's timeout.
+/// How long a job may go without progress, if the others make up for it. Otherwise it is twice the client's timeout, up to [`STANDSTILL_MAX`].
 const STANDSTILL_MIN: Duration = Duration::from_secs(10);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 /// Long enough for a request to leave.
@@ -139,6 +140,9 @@ pub(crate) fn follow_jobs(
             return Err(Error::Failed(format!("{stage} was interrupted")));
         }
         let mut failures = Vec::new();
+        // Where all disks are slow, none is to blame.
+        let can_be_spared = busy.len() < COPIES && !results.finished.is_empty() && is_enough(&results);
+        let patience = if can_be_spared { STANDSTILL_MIN } else { standstill };
         for (mut node, response) in std::mem::take(&mut busy).into_iter().zip(responses) {
             match response {
                 Ok(Response::Job(job::Progress::Running { done_bytes, total_bytes })) => {
@@ -148,11 +152,8 @@ pub(crate) fn follow_jobs(
                     {
                         node.moved = heard;
                     }
-                    if heard - node.moved > standstill {
-                        let reason = format!(
-                            "it has made no progress for {standstill:?}, so its disk may have stopped"
-                        );
-                        failures.push((node.address, reason));
+                    if heard - node.moved > patience {
+                        failures.push((node.address, DISK_HANGS.into()));
                     } else {
                         busy.push(Followed {
                             job: None,
@@ -190,7 +191,8 @@ pub(crate) fn follow_jobs(
             // One without a disk or a thread must not keep the others from saving, and nor must one whose disk has stalled.
             if failure == Failure::IsFatal
                 && is_active(address)
-                && ![UNKNOWN_JOB, ALREADY_SCANNING, NO_DATA_DIRECTORY, AT_A_LIMIT].contains(&reason.as_str())
+                && ![UNKNOWN_JOB, ALREADY_SCANNING, NO_DATA_DIRECTORY, AT_A_LIMIT, DISK_HANGS]
+                    .contains(&reason.as_str())
                 && !reason.ends_with(OVERTAKEN_BY_UPDATES)
             {
                 return Err(Error::Failed(describe(address, &reason)));

@@ -27,6 +27,7 @@ mod disks;
 mod drain;
 mod etcd;
 mod jobs;
+mod logs;
 mod recover;
 mod remnants;
 mod repair;
@@ -94,9 +95,9 @@ pub trait Admin {
     ///
     /// It returns when the serving replicas have synced it, and goes on without members that trail or fail. See
     /// [`Checkpoint::copies`]: it removes only those earlier checkpoints that have no more copies than it has.
-    /// It fails if no replica of some shard has saved it, an active member's disk is full or too slow, or replicas
+    /// It fails if no replica of some shard has saved it, an active member's disk is full, or replicas
     /// differ; the checkpoint before is then as good as it was. It has no deadline while the nodes make progress. One
-    /// that has made none for twice the client's timeout, but from 10 to 60 s, counts as too slow.
+    /// that has made none for 10 s is left out, if the others have every shard.
     ///
     /// It waits for a scheduled checkpoint that is under way, and no such one ever replaces it.
     /// It keeps the one before it too: see [`checkpoint_keeping`](Self::checkpoint_keeping).

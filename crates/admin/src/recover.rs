@@ -69,22 +69,25 @@ pub fn prospect(cluster: &str) -> Option<Prospect> {
         .filter(|it| !it.is_without_logs)
 }
 
-/// Fails if the cluster may yet come back from its redo logs, which a new cluster would delete.
-pub(crate) fn require_no_prospect(cluster: &str) -> Result<()> {
+/// The same, once the nodes have read their disks. Those may turn out to have no logs.
+pub(crate) fn settled_prospect(cluster: &str) -> Option<Prospect> {
     let started = Instant::now();
-    let settled = loop {
+    loop {
         match prospect(cluster) {
-            // The disks may turn out to have no logs.
             Some(it) if it.phase == Phase::Reading && started.elapsed() < PATIENCE => {
                 std::thread::sleep(ASKING_INTERVAL)
             }
-            other => break other,
+            other => return other,
         }
-    };
-    settled.map_or(Ok(()), |it| {
+    }
+}
+
+/// Fails if the cluster may yet come back from its redo logs, which a new cluster would delete.
+pub(crate) fn require_no_prospect(cluster: &str) -> Result<()> {
+    settled_prospect(cluster).map_or(Ok(()), |it| {
         Err(Error::Invalid(format!(
             "the nodes' redo logs may have later updates than any checkpoint, so nothing was restored ({}); \
-             `farline status` says how the cluster comes back from them, and a forced restore can then replace its tables",
+             `farline status` says how the cluster comes back from them, and only a forced restore gives them up",
             it.reason
         )))
     })
@@ -112,10 +115,24 @@ pub fn await_comeback(cluster: &str) -> Option<Vec<String>> {
 
 /// Takes the whole cluster back to the last state that its disks have, and waits until it serves. The members that still
 /// live give up what they have in memory. It is refused while the cluster can go on without that.
-pub fn recover(cluster: &str, recover: Recover, mut progress: impl FnMut(&str)) -> Result<Recovered> {
+pub fn recover(cluster: &str, recover: Recover, progress: impl FnMut(&str)) -> Result<Recovered> {
     let Recover { without, is_forced, is_empty } = recover;
-    let (mut client, first) = (rpc::open_without_map(cluster)?, stored(cluster)?);
-    let mut order = Order { outage: first.outage(), without, is_forced, is_empty };
+    carry_out(
+        cluster,
+        &stored(cluster)?,
+        Order { without, is_forced, is_empty, ..Order::default() },
+        progress,
+    )
+}
+
+/// Repeats the `order` until another cluster serves than the store `first` had.
+pub(crate) fn carry_out(
+    cluster: &str,
+    first: &Configuration,
+    mut order: Order,
+    mut progress: impl FnMut(&str),
+) -> Result<Recovered> {
+    let mut client = rpc::open_without_map(cluster)?;
     let (mut heard_at, mut refused_at, mut lost) = (Instant::now(), None, None);
     loop {
         let stored = stored(cluster)?;

@@ -5,7 +5,7 @@ use crate::jobs::{self, Progress};
 use crate::restore::{bootstrap, census, endings};
 use crate::surveyed::{self, Surveyed};
 use crate::uncounted::Listing;
-use crate::{resume, salvage, saved, schedule, status, uncounted};
+use crate::{logs, resume, salvage, saved, schedule, status, uncounted};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
@@ -14,9 +14,7 @@ use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_DATA_DIRECTORY, Present};
 use farline_protocol::model::reach::Origin;
 use farline_protocol::model::stop::{Bequest, Dismissal, StopStep, Will};
-use farline_protocol::timing::{
-    DISK_LAG_MAX, POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER,
-};
+use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use serde::Serialize;
 use std::net::SocketAddr;
@@ -28,8 +26,6 @@ use std::time::{Duration, Instant};
 const RENEWAL_INTERVAL: Duration = STOP_LEASE.checked_div(20).unwrap();
 /// How long it waits for a scan that was under way, unless that is a save which makes progress.
 const TURN_TIMEOUT: Duration = STANDSTILL_MAX.saturating_mul(2);
-/// How long the redo logs are given before a checkpoint is taken in their place. By then `status` would name their disks.
-const SYNC_PATIENCE: Duration = DISK_LAG_MAX.saturating_mul(2);
 /// How long nodes may take to free their memory.
 const ENDING_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -97,7 +93,7 @@ fn carry_out(
     let (checkpoint, last @ Present { state: saved, .. }) = order(client, StopStep::Begin)
         .map_err(Error::harmless)
         .and_then(|()| {
-            is_in_log = may_use_log && sync(client, observe)?;
+            is_in_log = may_use_log && logs::sync(client, observe).is_none() && can_use_log(client)?;
             if is_in_log {
                 Ok((None, present(&uncounted::list(client)?)?))
             } else {
@@ -152,22 +148,9 @@ fn can_use_log(client: &mut Client) -> Result<bool> {
         return Ok(false);
     }
     // Without a receipt there is no log, and a survey would only wait for the silent members.
-    let map = client.description().map.clone();
-    let sequencer = [(map.members[map.sequencer().index()].address, Request::Report)];
-    let Ok(Response::Reported(report)) = client.ask_each(sequencer).remove(0) else { return Ok(false) };
-    Ok(report.durability.is_some_and(|it| it.holdup.is_none())
+    Ok(logs::durability(client).is_some_and(|it| it.holdup.is_none())
         && !resume::is_due(client)?
         && status::survey(client)?.nodes.iter().all(|node| node.answering))
-}
-
-/// Returns whether the redo logs have all, and will do.
-fn sync(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Result<bool> {
-    observe(Progress { stage: "syncing", done_bytes: 0, total_bytes: 0 });
-    let timeout = client.timeout();
-    client.set_timeout(SYNC_PATIENCE);
-    let synced = client.sync();
-    client.set_timeout(timeout);
-    Ok(synced.is_ok() && can_use_log(client)?)
 }
 
 fn present(listing: &Listing) -> Result<Present> {
@@ -187,6 +170,14 @@ fn save(
     if (is_empty || resume::is_due(client)?) && resume::is_untouched(client.description()) {
         return Ok((None, present));
     } else if is_empty {
+        // No checkpoint would show that the logs are older, so only the store would keep them from bringing tables back.
+        if let Some(holdup) = logs::sync(client, observe)
+            && logs::durability(client).is_some_and(|it| it.durable.is_some() && it.behind_seconds > 0.0)
+        {
+            return Err(Error::Failed(format!(
+                "the redo logs may still have tables that were dropped: {holdup}"
+            )));
+        }
         saved::record_no_tables(client, present);
         let note = Job::NoteNoTables(listing.displaced());
         jobs::try_jobs(client, "tidying", listing.disks.keys().map(|&node| (node, note.clone())), observe)?;

@@ -21,7 +21,7 @@ pub struct Arguments {
     /// State that these nodes have ended, and give their disks up. Without any two, nothing is lost that `sync` has confirmed
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve, value_delimiter = ',')]
     without: Vec<SocketAddr>,
-    /// Go back to the last whole state on the disks, even if that is older than one which was durable
+    /// Go back to the last whole state on the disks, even if that is older than one which was durable, or than a checkpoint
     #[arg(long)]
     force: bool,
     /// Keep no tables
@@ -46,7 +46,8 @@ pub fn run(Arguments { reporting, without, force, empty }: Arguments) -> Result<
 
 /// How a recovery stands, with any command that would take it further in the last line.
 pub fn explain(prospect: &Prospect, cluster: &str) -> String {
-    let Prospect { phase, reason, missing, recovery_loses, salvage_loses, options, .. } = prospect;
+    let Prospect { phase, reason, missing, recovery_loses, salvage_loses, options, later_checkpoint, .. } =
+        prospect;
     if *phase != Phase::Waiting {
         return format!(
             "the cluster cannot go on from its nodes' memory, and turns to their disks: {reason}"
@@ -64,9 +65,15 @@ pub fn explain(prospect: &Prospect, cluster: &str) -> String {
     }
     if let Some(loses) = recovery_loses {
         let options = String::from_iter(options.iter().map(|option| format!(" {option}")));
-        lines.push(format!(
-            "this goes on without them, and loses {loses}:\n  farline recover --cluster {cluster}{options}"
-        ));
+        let recover = format!("farline recover --cluster {cluster}{options}");
+        lines.push(match later_checkpoint {
+            Some(name) => format!(
+                "`{recover}` would lose {loses}\nthis brings that checkpoint back in place of the logs:\n  \
+                 farline restore --cluster {cluster} --force --checkpoint {name}{}",
+                if missing.is_empty() { "" } else { " --confirm-ended" }
+            ),
+            None => format!("this goes on without them, and loses {loses}:\n  {recover}"),
+        });
     }
     lines.join("\n")
 }

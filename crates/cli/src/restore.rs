@@ -99,6 +99,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         farline_admin::restore(&cluster.to_string(), &restore, progress::observer())?
     };
     restored.damage.iter().for_each(|damage| eprintln!("farline: another copy was used: {damage}"));
+    if let Some(holdup) = &restored.log_holdup {
+        eprintln!("farline: a power cut may undo the restore until the redo logs have caught up: {holdup}");
+    }
     for table in restored.tables.iter().filter(|it| farline_admin::is_damaged_copy(it)) {
         eprintln!(
             "farline: table {table:?} is what a salvage had left, with zeros for the lost records; \

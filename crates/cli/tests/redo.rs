@@ -4,7 +4,7 @@ mod common;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use common::bank::Bank;
 use common::bench::Run;
@@ -389,9 +389,18 @@ fn a_checkpoint_keeps_the_logs_from_coming_back_by_themselves_only_if_it_has_lat
     let name = json(&mut farline("checkpoint"))["name"].as_str().unwrap().to_owned();
     cut_power(&sandbox);
     copy("as-if-stuck", "redo");
-    let restore = format!("restore --force --checkpoint {name}");
-    fail(&mut farline("up --nodes 3"), &restore);
-    assert_eq!(run(&["recover", &restore, "get t 7"]).trim(), "7: a=3");
+    let advice = String::from_utf8(farline("up --nodes 3").output().unwrap().stderr).unwrap();
+    assert!(advice.contains(&format!("even those that checkpoint {name} has saved")), "{advice}");
+    fail(&mut farline("recover"), "has later updates than the redo logs");
+    let mut restore = sandbox.farline(advice.split_once("\n  farline ").expect(&advice).1.trim());
+    let mut restore = restore.spawn().unwrap();
+    wait_until("the restore has ended", || {
+        let read = String::from_utf8(farline("get t 7").output().unwrap().stdout).unwrap();
+        assert!(read.is_empty() || read.trim() == "7: a=3", "{read}");
+        restore.try_wait().unwrap().is_some()
+    });
+    assert!(restore.wait().unwrap().success());
+    assert_eq!(run(&["get t 7"]).trim(), "7: a=3");
     cut_power(&sandbox);
     assert_eq!(run(&["up --nodes 3", "get t 7"]).trim(), "7: a=3");
     run(&["down --discard-checkpoints"]);
@@ -421,12 +430,123 @@ fn logs_from_before_a_time_without_any_do_not_come_back_by_themselves() {
     let unlogged = ["up --nodes 3 --redo off", "restore", "update t 7.a=2", "stop"];
     logged.into_iter().chain(unlogged).for_each(|it| _ = succeed(&mut farline(it)));
     fs::remove_dir_all(sandbox.path("c/register")).unwrap();
-    fail(&mut farline("up --nodes 3"), "may have gone on without these redo logs");
+    fail(&mut farline("up --nodes 3"), "has later updates than the redo logs");
+    fail(&mut farline("recover"), "has later updates than the redo logs");
     for arguments in ["down", "up --nodes 3", "restore --checkpoint newest"] {
         succeed(&mut farline(arguments));
     }
     assert_eq!(succeed(&mut farline("get t 7")).trim(), "7: a=2");
     succeed(&mut farline("down --discard-checkpoints"));
+}
+
+#[test]
+fn nor_do_they_if_nothing_has_been_saved_since_or_they_are_in_a_folder_of_their_own() {
+    for (redo, last, reason) in
+        [("on", "status", "may have gone on without"), ("own", "stop", "has later updates")]
+    {
+        let sandbox = Sandbox::new();
+        let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+        let up =
+            format!("up --nodes 3 --redo {}", redo.replace("own", sandbox.path("logs").to_str().unwrap()));
+        let logged = [&up, "table create t --records 9 a:u64", "update t 7.a=1", "sync", "stop"];
+        let unlogged = ["up --nodes 3 --redo off", "restore", "update t 7.a=2", last];
+        logged.into_iter().chain(unlogged).for_each(|it| _ = succeed(&mut farline(it)));
+        cut_power(&sandbox);
+        fs::remove_dir_all(sandbox.path("c/register")).unwrap();
+        fail(&mut farline(&up), reason);
+        fail(&mut farline("recover"), reason);
+        assert!(succeed(&mut farline("recover --force")).contains("has saved"));
+        assert_eq!(succeed(&mut farline("get t 7")).trim(), "7: a=1");
+        succeed(&mut farline("down --discard-checkpoints"));
+    }
+}
+
+#[test]
+fn stuck_logs_hold_up_no_restore_but_do_a_stop_whose_tables_they_could_bring_back() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+    for arguments in ["up --nodes 3", "table create t --records 9 a:u64", "sync"] {
+        succeed(&mut farline(arguments));
+    }
+    let name = json(&mut farline("checkpoint"))["name"].as_str().unwrap().to_owned();
+    wait_until("the log has gone", || fs::remove_dir_all(sandbox.path("c/data/node-1/redo")).is_ok());
+    succeed(&mut farline("update t 7.a=1"));
+    wait_until("it is held up", || json(&mut farline("status"))["durability"]["holdup"].is_string());
+    let restore = farline_admin::Restore { checkpoint: Some(name), force: true, ..Default::default() };
+    let observe = |it: farline_admin::Progress| assert_ne!(it.stage, "syncing");
+    let restored = farline_admin::restore(sandbox.path("c").to_str().unwrap(), &restore, observe).unwrap();
+    assert!(restored.log_holdup.as_ref().is_some_and(|it| it.contains("cannot be written")), "{restored:?}");
+    succeed(&mut farline("table drop t"));
+    fail(&mut farline("stop"), "may still have tables that were dropped");
+    succeed(&mut farline("down --discard-checkpoints"));
+}
+
+#[test]
+fn a_stop_goes_on_without_a_disk_that_hangs_and_loses_nothing() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+    fs::write(sandbox.path("shim.c"), include_str!("checkpoints/hanging_disk.c")).unwrap();
+    let flag = format!("-DFLAG={:?}", sandbox.path("hangs"));
+    succeed(
+        Command::new("cc")
+            .args([&flag, "-shared", "-fPIC", "-o", "shim.so", "shim.c"])
+            .current_dir(sandbox.path("")),
+    );
+    // Where only syncs hang, the disk can still be listed.
+    for (value, manner) in [(1, "syncs"), (2, "all")] {
+        succeed(farline("up --nodes 4").env("LD_PRELOAD", sandbox.path("shim.so")));
+        succeed(&mut farline(if value == 1 { "table create t --records 9 a:u64" } else { "restore" }));
+        succeed(&mut farline("sync"));
+        fs::write(sandbox.path("hangs"), manner).unwrap();
+        succeed(&mut farline(&format!("update t 7.a+={value}")));
+        assert_eq!(json(&mut farline("stop"))["checkpoint"]["copies"], 2);
+        fs::remove_file(sandbox.path("hangs")).unwrap();
+    }
+    ["up --nodes 4", "restore"].into_iter().for_each(|it| _ = succeed(&mut farline(it)));
+    assert_eq!(succeed(&mut farline("get t 7")).trim(), "7: a=3");
+    succeed(&mut farline("down --discard-checkpoints"));
+}
+
+#[test]
+fn a_restore_leaves_alone_the_logs_of_a_later_cluster_than_the_store_names() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+    let run = |steps: &[&str]| steps.iter().fold(String::new(), |_, it| succeed(&mut farline(it)));
+    let (hosts, mut nodes) = (farline_lab::Hosts::loopback(3).hosts, Vec::new());
+    // Unlike `up`, this leaves the map in the store.
+    let mut start = || {
+        for (number, host) in hosts.iter().enumerate() {
+            let place = format!("--machine m{number} --data data-{number} --listen {host}:7400");
+            let mut node = farline(&format!("node --nodes 3 --agent-threads 1 --memory 64MiB {place}"));
+            nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
+        }
+    };
+    let await_service =
+        || wait_until("it serves", || farline("table list").output().unwrap().status.success());
+    let (store, backup) = (sandbox.path("c/register"), sandbox.path("backup"));
+    run(&["secret"]);
+    start();
+    await_service();
+    run(&["table create t --records 9 a:u64", "update t 7.a=1", "sync"]);
+    succeed(Command::new("cp").arg("-a").args([&store, &backup]));
+    run(&["stop"]);
+    wait_until("they have ended", || sandbox.processes().is_empty());
+    start();
+    run(&["restore", "update t 7.a=2", "sync"]);
+    cut_power(&sandbox);
+    fs::remove_dir_all(&store).and_then(|()| fs::rename(&backup, &store)).unwrap();
+    start();
+    wait_until("status says what to do", || {
+        String::from_utf8(farline("status").output().unwrap().stdout).unwrap().contains("empty the store")
+    });
+    fail(&mut farline("restore --checkpoint newest --confirm-ended"), "redo logs may have later updates");
+    cut_power(&sandbox);
+    fs::remove_dir_all(&store).unwrap();
+    start();
+    await_service();
+    assert_eq!(run(&["get t 7"]).trim(), "7: a=2");
+    cut_power(&sandbox);
+    nodes.into_iter().for_each(|mut node| _ = node.wait());
 }
 
 #[test]

@@ -110,8 +110,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let id = NodeId(getrandom::u64().map_err(anyhow::Error::msg)?);
     let checkpoint_store =
         CheckpointStore::new(cluster.clone(), id, options.data.as_deref(), options.scheduling)?;
-    settings.saved_changes =
-        options.data.as_deref().map(crate::checkpoint_store::saved_changes).unwrap_or_default();
+    settings.checkpoints =
+        options.data.as_deref().map(crate::checkpoint_store::marked_checkpoints).unwrap_or_default();
     let waker = Waker::new()?;
     options.data.iter().for_each(|data| pass_over_unused_log(data, options.redo.as_deref()));
     let start_log = |(path, sizes)| {

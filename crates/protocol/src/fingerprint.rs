@@ -117,6 +117,7 @@ const FINGERPRINTS: &[&str] = &[
     "60644dbd4ca2e722",
     "0509133f260fe603",
     "ef65f58dd1be5aa1",
+    "5fa7fab3719e6e2c",
 ];
 
 #[test]

@@ -253,7 +253,8 @@ impl World {
             } else {
                 Vec::new()
             };
-            let order = Order { outage: self.config_store.value().outage(), without, is_forced, is_empty };
+            let outage = self.config_store.value().outage();
+            let order = Order { outage, without, is_forced, is_empty, shards_for_restore: None };
             let darkness = self.darkness.as_mut().expect("the power has been cut");
             darkness.order = Some(darkness.owed.is_none());
             let clerk = darkness.clerk.as_mut().expect("it has just been started");

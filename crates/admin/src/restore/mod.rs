@@ -10,6 +10,7 @@ pub(crate) mod census;
 mod choice;
 mod empty;
 pub(crate) mod endings;
+mod outage;
 mod reservation;
 pub(crate) mod sources;
 pub(crate) mod table;
@@ -20,7 +21,7 @@ pub use empty::begin_empty;
 
 use crate::jobs::{self, Progress};
 use crate::surveyed::{self, Surveyed};
-use crate::{damaged, recover, saved, schedule};
+use crate::{damaged, logs, recover, saved, schedule};
 use census::Finding;
 use choice::Known;
 use farline::rpc::{Rpc, draw_random};
@@ -78,6 +79,9 @@ pub struct Restored {
     pub damage: Vec<String>,
     /// The other confirmed checkpoints that were found.
     pub others: Vec<String>,
+    /// Why the redo logs do not have the tables yet, if they are stuck. After a power cut the restore may have to be run again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub log_holdup: Option<String>,
 }
 
 /// Restores a checkpoint into a cluster of any size. Unless [`Restore::force`] is set, that must have no tables, or
@@ -188,8 +192,7 @@ fn fill(
     client.command(Command::Restored(sources.state, names))?;
     saved::record_restore(client, sources.state);
     // Until the logs have the tables, a power cut would bring back half a restore, which must be run again.
-    let _there_may_be_no_log = client.sync();
-    Ok(sources.into())
+    Ok(Restored { log_holdup: logs::sync(client, observe), ..sources.into() })
 }
 
 fn load(
@@ -212,6 +215,7 @@ impl From<Sources> for Restored {
             tables: sources.tables.into_iter().map(|spec| spec.name).collect(),
             damage: sources.damage.into_iter().collect(),
             others: sources.others.iter().map(StateId::to_string).collect(),
+            log_holdup: None,
         }
     }
 }
@@ -251,6 +255,13 @@ fn serving_cluster(
     let mut enough = restore.nodes;
     let (wanted, (_, stored)) =
         (restore.wanted(&mut config_store, None)?, read_configuration(&mut config_store)?);
+    let prospect = restore.force.then(|| recover::settled_prospect(cluster)).flatten();
+    if let Some(prospect) = prospect.filter(|it| it.phase == recover::Phase::Waiting) {
+        let wanted = needs_checkpoint.then_some(wanted);
+        let checked =
+            outage::begin_anew(cluster, (&stored, &prospect), restore, wanted, has_changed, observe)?;
+        return connect(true, checked, prospect.nodes);
+    }
     let forerunner = stored.map().map(|map| map.cluster).or(surveyed::forerunner(&stored));
     let spare_logs = || if restore.force { Ok(()) } else { recover::require_no_prospect(cluster) };
     if let Some(map) = stored.map() {

@@ -141,20 +141,29 @@ fn neither_down_nor_a_cluster_that_was_not_restored_removes_a_checkpoint_unasked
 }
 
 #[test]
-fn a_disk_that_stops_answering_fails_the_checkpoint() {
+fn a_disk_that_stops_answering_is_left_out_and_fails_the_checkpoint_only_if_all_do() {
     let lab = Lab::new(3);
+    let first = lab.full_checkpoint();
     // To open a pipe that nobody writes to takes for ever.
-    let manifest = lab.file(1, &lab.full_checkpoint(), "manifest");
-    fs::remove_file(&manifest).unwrap();
-    succeed(Command::new("mkfifo").arg(manifest));
-    let mut client = lab.client();
-    client.set_timeout(Duration::from_secs(5));
-    let (started, address) = (Instant::now(), crate::trailing::member(&lab, 1).address.to_string());
-    let checkpoint = thread::spawn(move || client.checkpoint(|_| {}));
-    wait_until("it has ended", || checkpoint.is_finished());
-    let error = checkpoint.join().unwrap().unwrap_err().to_string();
-    assert!(error.contains("no progress") && error.contains(&address), "{error}");
-    assert!(started.elapsed() >= Duration::from_secs(10));
+    let hang = |node| {
+        let manifest = lab.file(node, &first, "manifest");
+        fs::remove_file(&manifest).unwrap();
+        succeed(Command::new("mkfifo").arg(manifest));
+        let mut client = lab.client();
+        client.set_timeout(Duration::from_secs(5));
+        let (started, checkpoint) = (Instant::now(), thread::spawn(move || client.checkpoint(|_| {})));
+        wait_until("it has ended", || checkpoint.is_finished());
+        assert!(started.elapsed() >= Duration::from_secs(10));
+        checkpoint.join().unwrap()
+    };
+    let short = hang(1).unwrap();
+    assert!(
+        short.copies < 3 && short.absent.contains(&crate::trailing::member(&lab, 1).address),
+        "{short:?}"
+    );
+    assert!(lab.folders(0).contains(&first) && hang(0).unwrap().copies == 1);
+    let error = hang(2).unwrap_err().to_string();
+    assert!(error.contains("no progress"), "{error}");
 }
 
 #[test]

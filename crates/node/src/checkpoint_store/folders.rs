@@ -13,8 +13,10 @@ use crate::predecessor;
 use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
-use farline_protocol::model::ids::{CutNumber, JobId, NodeId};
-use farline_protocol::model::job::{FileSystemId, Folder, JobResult, Present, Retention, Saved, StateId};
+use farline_protocol::model::ids::{JobId, NodeId};
+use farline_protocol::model::job::{
+    FileSystemId, Folder, JobResult, Marked, Present, Retention, Saved, StateId,
+};
 use rustix::fs::Mode;
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
@@ -307,10 +309,15 @@ pub fn confirmed_checkpoints(directory: &Path) -> Result<impl Iterator<Item = St
     Ok(folders(directory)?.into_iter().filter(|(_, folder)| is_confirmed(folder)).map(|(state, _)| state))
 }
 
-/// The same, each with the last cut that had changed anything, as far as that is known.
-pub fn saved_changes(directory: &Path) -> Vec<(StateId, CutNumber)> {
+/// The same, with what tells whether a redo log is older.
+pub fn marked_checkpoints(directory: &Path) -> Vec<Marked> {
+    let describe = |(state, folder): (StateId, PathBuf)| {
+        let Mark { last_change, earlier_origins: mut origins, .. } = Mark::read(&folder);
+        origins.extend(Manifest::read(&folder).ok().and_then(|manifest| manifest.restored_from));
+        Marked { state, last_change, origins }
+    };
     let folders = folders(directory).unwrap_or_default().into_iter();
-    folders.filter_map(|(state, folder)| Some((state, Mark::read(&folder).last_change?))).collect()
+    folders.filter(|(_, folder)| is_confirmed(folder)).map(describe).collect()
 }
 
 /// Removes every checkpoint from a data directory, and nothing else. It fails if a node is using that.

@@ -15,7 +15,7 @@ mod save;
 mod schedule;
 mod sequel;
 
-pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints, saved_changes};
+pub use folders::{confirmed_checkpoints, is_directory, marked_checkpoints, remove_checkpoints};
 pub use schedule::Scheduling;
 
 use crate::whereabouts::Whereabouts;
@@ -23,12 +23,12 @@ use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::job::{
-    AT_A_LIMIT, Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saved, Saving, ScanCommand, StateId,
-    UNKNOWN_JOB,
+    AT_A_LIMIT, DISK_HANGS, Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saved, Saving, ScanCommand,
+    StateId, UNKNOWN_JOB,
 };
 use farline_protocol::node::Node;
 use farline_protocol::node::Scan;
-use farline_protocol::timing::STANDSTILL_MAX;
+use farline_protocol::timing::{DISK_LAG_MAX, STANDSTILL_MAX};
 use folders::DataDirectory;
 use mark::Mark;
 use schedule::Schedule;
@@ -67,10 +67,14 @@ impl Tracker {
         *self.moved.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now());
     }
 
+    fn has_stood_still(&self, now: Instant, wait: Duration) -> bool {
+        let moved = *self.moved.lock().unwrap_or_else(PoisonError::into_inner);
+        self.result.get().is_none() && moved.is_some_and(|moved| now.saturating_duration_since(moved) > wait)
+    }
+
     /// Its command would have done so by now, but may have been ended.
     fn abandon_if_stuck(&self, now: Instant) {
-        let moved = *self.moved.lock().unwrap_or_else(PoisonError::into_inner);
-        if moved.is_some_and(|moved| now.saturating_duration_since(moved) > STANDSTILL_MAX) {
+        if self.has_stood_still(now, STANDSTILL_MAX) {
             self.abandoned.store(true, Relaxed);
         }
     }
@@ -83,6 +87,8 @@ pub struct CheckpointStore {
     jobs: VecDeque<(JobId, Arc<Tracker>)>,
     /// The last scan that began to save.
     last_save: Option<(JobId, StateId)>,
+    /// The oldest listing of its own directory alone that may not have ended.
+    probe: Option<Arc<Tracker>>,
     schedule: Arc<Schedule>,
     /// The newest checkpoint that was on the disk at the start, until the node knows whether that is its cluster's.
     inherited: Option<(StateId, u64)>,
@@ -102,7 +108,15 @@ impl CheckpointStore {
         let data = data.map(|path| DataDirectory::open(path, &cluster)).transpose()?.map(Arc::new);
         let schedule = Schedule::start(scheduling, cluster.clone(), own)?;
         let inherited = data.as_ref().and_then(|data| *data.newest());
-        Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None, schedule, inherited })
+        Ok(CheckpointStore {
+            cluster,
+            data,
+            jobs: VecDeque::new(),
+            last_save: None,
+            probe: None,
+            schedule,
+            inherited,
+        })
     }
 
     pub fn set_sequencer(&mut self, is_sequencer: bool, present: impl Fn() -> Option<Present>) {
@@ -142,6 +156,7 @@ impl CheckpointStore {
 
     pub fn scan(&mut self, command: ScanCommand, scan: Result<Box<Scan>, String>) {
         let (data, schedule) = (self.data.clone(), Arc::clone(&self.schedule));
+        let scan = if command.save && self.does_disk_hang() { Err(DISK_HANGS.into()) } else { scan };
         if let Some(scan) = scan.as_ref().ok().filter(|_| command.save) {
             self.last_save = Some((command.job, scan.state));
         }
@@ -193,8 +208,11 @@ impl CheckpointStore {
             let (cluster, data) = (self.cluster.name().to_string(), self.data.clone());
             let walker = if let Job::Abandon(scan) = job { self.find(scan).cloned() } else { None };
             let saving = self.saving(Instant::now());
+            let is_probe = matches!(&job, Job::List { others, .. } if others.is_empty());
+            let does_disk_hang = self.does_disk_hang();
             self.start(id, move |tracker| {
                 match job {
+                    Job::List { .. } if does_disk_hang => bail!(DISK_HANGS),
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
                     Job::Confirm { .. } if data.is_none() => {
                         schedule.timetable().note_checkpoint(Instant::now());
@@ -228,12 +246,20 @@ impl CheckpointStore {
                 }
                 Ok(JobResult::Done)
             });
+            if is_probe && self.probe.as_ref().is_none_or(|it| it.result.get().is_some()) {
+                self.probe = self.find(id).cloned();
+            }
         }
         let Some(tracker) = self.find(id) else {
             return Progress::Over(Err(UNKNOWN_JOB.into()));
         };
         let (done_bytes, total_bytes) = (tracker.done_bytes.load(Relaxed), tracker.total_bytes.load(Relaxed));
         tracker.result.get().cloned().map_or(Progress::Running { done_bytes, total_bytes }, Progress::Over)
+    }
+
+    /// A command takes several steps, and should wait for such a disk only once.
+    fn does_disk_hang(&self) -> bool {
+        self.probe.as_ref().is_some_and(|it| it.has_stood_still(Instant::now(), DISK_LAG_MAX))
     }
 
     /// A checkpoint that was abandoned does not count, since its disk may hang for good.

@@ -34,6 +34,9 @@ pub const NO_DATA_DIRECTORY: &str = "it has no data directory; start it with --d
 pub const AT_A_LIMIT: &str =
     "it cannot get the memory or the thread for that; see its limits on memory and processes";
 
+/// Why a node is left out whose job has stood still. Until that has ended, it is given no other on the same disk.
+pub const DISK_HANGS: &str = "it has made no progress for a while, so its disk may have stopped";
+
 /// How long a node keeps a checkpoint for a restore that it does not hear from.
 pub const RESERVATION_LEASE: Duration = Duration::from_secs(120);
 
@@ -137,6 +140,28 @@ impl FromStr for StateId {
             (state.to_string() == text).then_some(state)
         };
         parse().ok_or_else(|| format!("{text:?} is not the name of a checkpoint"))
+    }
+}
+
+/// What a recovery needs to know of a confirmed checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marked {
+    /// Its name.
+    pub state: StateId,
+    /// The last cut that had changed anything, if its mark says.
+    pub last_change: Option<CutNumber>,
+    /// See [`StateId::origins`].
+    pub origins: Vec<StateId>,
+}
+
+impl Marked {
+    /// P16: whether it has anything that came after this `cut` of the `cluster`, in that or in one that has gone on from it.
+    pub(crate) fn is_beyond(&self, cluster: u64, cut: Option<CutNumber>) -> bool {
+        if self.state.is_of_cluster(cluster) {
+            self.last_change > cut
+        } else {
+            self.origins.iter().any(|origin| origin.is_of_cluster(cluster))
+        }
     }
 }
 

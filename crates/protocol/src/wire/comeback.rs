@@ -3,7 +3,7 @@
 use crate::map::{Map, Member};
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
-use crate::model::job::StateId;
+use crate::model::job::Marked;
 use crate::model::reach::Origin;
 use crate::model::receipt::Receipt;
 use crate::model::stock::Stock;
@@ -77,8 +77,8 @@ pub struct Attendance {
     pub sealed: Epoch,
     /// What its disk last said that it has.
     pub stock: Option<Arc<Stock>>,
-    /// The checkpoints that it had when it started, each with the last cut that had changed anything.
-    pub saved_changes: Vec<(StateId, CutNumber)>,
+    /// The checkpoints that it had when it started.
+    pub checkpoints: Vec<Marked>,
     /// What has come of the step, once that is over.
     pub result: Option<StepResult>,
 }
@@ -112,6 +112,8 @@ pub struct Order {
     pub is_forced: bool,
     /// Whether no table is to be kept.
     pub is_empty: bool,
+    /// If that is for a restore, how many shards this has counted on. The new cluster then serves no table but the restore's.
+    pub shards_for_restore: Option<u16>,
 }
 
 /// How far a recovery has come.
@@ -138,6 +140,10 @@ pub struct Prospect {
     pub reason: String,
     /// Where the members or disks were that have not been found.
     pub missing: Vec<SocketAddr>,
+    /// The nodes that have been found, once it waits.
+    pub nodes: Vec<SocketAddr>,
+    /// P16: the name of a checkpoint that has updates which the logs lack.
+    pub later_checkpoint: Option<String>,
     /// What `farline recover` would lose, if that could go ahead.
     pub recovery_loses: Option<String>,
     /// What a salvage would lose, if any member lives.

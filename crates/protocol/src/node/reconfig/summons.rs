@@ -96,7 +96,7 @@ impl Reconfiguration {
             ended: ended.map(|(_, member)| member.id).collect(),
             sealed: self.sealed_for(replica),
             stock: attending.last.as_ref().and_then(|(_, stock)| stock.clone()),
-            saved_changes: attending.saved_changes.clone(),
+            checkpoints: attending.checkpoints.clone(),
             result,
         })))
     }

@@ -1,7 +1,7 @@
 //! How far one node has come in a recovery, and what its disk has said.
 
-use crate::model::ids::{CutNumber, Epoch};
-use crate::model::job::StateId;
+use crate::model::ids::Epoch;
+use crate::model::job::Marked;
 use crate::model::stock::Stock;
 use crate::node::context::Shared;
 use crate::redo::Errand;
@@ -19,7 +19,7 @@ pub struct Attending {
     /// Itself, once it has given up the records that it had as a member of this cluster.
     pub ended_in: Option<u64>,
     /// As its settings say.
-    pub saved_changes: Vec<(StateId, CutNumber)>,
+    pub checkpoints: Vec<Marked>,
 }
 
 impl Attending {

@@ -38,7 +38,7 @@ pub struct Comeback {
 
 impl Comeback {
     pub fn new(settings: &Settings) -> Comeback {
-        let attending = Attending { saved_changes: settings.saved_changes.clone(), ..Attending::default() };
+        let attending = Attending { checkpoints: settings.checkpoints.clone(), ..Attending::default() };
         Comeback { attending, ..Comeback::default() }
     }
 

@@ -27,6 +27,8 @@ impl Findings<'_> {
             phase: Phase::Waiting,
             reason,
             missing,
+            nodes: self.present.iter().map(|it| it.member.address).collect(),
+            later_checkpoint: way.as_ref().and_then(|(_, it)| Some(it.later_checkpoint?.to_string())),
             options: way.as_ref().map_or(Vec::new(), |(order, _)| options(order)),
             recovery_loses: way.map(|(_, verdict)| self.recovery_loses(&verdict)),
             salvage_loses: self.salvage_loses(),
@@ -38,6 +40,14 @@ impl Findings<'_> {
         let Some((_, cut)) = verdict.state else { return "every table".into() };
         let last_change = self.living().filter_map(|it| it.life).map(|it| it.last_change).max();
         match last_change.filter(|&last| last > cut) {
+            _ if let Some(checkpoint) = verdict.later_checkpoint => {
+                format!("all updates after cut {cut}, even those that checkpoint {checkpoint} has saved")
+            }
+            _ if self.may_be_outdated() => {
+                format!(
+                    "all updates after cut {cut}, even any that a later cluster has saved without these logs"
+                )
+            }
             _ if !verdict.is_proven => {
                 format!("all updates after cut {cut}, even some that `sync` has confirmed")
             }

@@ -213,7 +213,9 @@ impl Round {
             Stage::Store(map) => {
                 if store.can_swap(shared.now) {
                     let mut value = stored.come_back(map, &self.last);
-                    value.stopped.take_if(|_| self.order.as_ref().is_some_and(|order| order.is_empty));
+                    if let Some(order) = self.order.as_ref().filter(|order| order.is_empty) {
+                        (value.stopped, value.is_for_restore) = (None, order.shards_for_restore.is_some());
+                    }
                     store.swap(shared, value);
                 }
                 return Ok("it waits for the configuration store".into());
@@ -251,7 +253,9 @@ impl Round {
         tracing::warn!("the recovery loses {loses}");
         let Some((origin, cut)) = verdict.state else {
             let mut catalog = Catalog::default();
-            catalog.facts.shards = Map::usual_shards(self.members.len());
+            let planned = self.order.as_ref().and_then(|order| order.shards_for_restore);
+            let usual = Map::usual_shards(self.members.len());
+            catalog.facts.shards = planned.filter(|&it| it.is_power_of_two() && it <= usual).unwrap_or(usual);
             catalog.facts.next_table = Metadata::new(shared.random.u64(..)).next_table;
             return Ok((self.load(shared, stored, muster, &verdict, catalog)?, loses));
         };

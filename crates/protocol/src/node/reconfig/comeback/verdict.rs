@@ -24,6 +24,8 @@ pub struct Verdict {
     pub shard_count: u16,
     /// Whether all that was durable is known to come back.
     pub is_proven: bool,
+    /// A checkpoint that has more than R.
+    pub later_checkpoint: Option<StateId>,
 }
 
 /// What a leader knows.
@@ -189,23 +191,26 @@ impl<'a> Findings<'a> {
                 "the disks are a minute or more behind the members, so a salvage may keep more".into()
             );
         }
-        if let Some(checkpoint) = self.checkpoint_beyond(&receipt, cut).filter(|_| order.is_none()) {
-            return Err(format!(
-                "checkpoint {checkpoint} has later updates than the redo logs; after `farline recover`, \
-                 `farline restore --force --checkpoint {checkpoint}` brings those back"
-            ));
+        let later_checkpoint = self.checkpoint_beyond(&receipt, cut);
+        if let Some(checkpoint) = later_checkpoint.filter(|_| !is_forced) {
+            return Err(format!("checkpoint {checkpoint} has later updates than the redo logs"));
+        } else if self.may_be_outdated() && !is_forced && Rule::P10.holds() {
+            return Err(
+                "the cluster may have gone on without these redo logs, since the configuration store does \
+                        not know them; if it has, restore its last checkpoint with --force"
+                    .into(),
+            );
         }
         let absent = receipt.roll.disks().iter().filter(|it| !self.is_found(it)).map(|it| &it.machine);
         let are_few_absent = BTreeSet::from_iter(absent).len() < COPIES;
         let is_proven = cut >= receipt.claim.cut && (proof.vouches_for(&receipt) || are_few_absent);
-        Ok(Verdict { receipt, rolls, state, shard_count, is_proven })
+        Ok(Verdict { receipt, rolls, state, shard_count, is_proven, later_checkpoint })
     }
 
-    /// P16: the last checkpoint of the receipt's cluster, if that has changes after `cut`. The logs were stuck or off then.
+    /// P16: the last checkpoint that has changes after `cut`. The logs were stuck or off then.
     fn checkpoint_beyond(&self, receipt: &Receipt, cut: Option<CutNumber>) -> Option<StateId> {
-        let saved = self.present.iter().flat_map(|it| &it.saved_changes);
-        let later = saved.filter(|it| it.0.is_of_cluster(receipt.made_in().cluster) && Some(it.1) > cut);
-        later.map(|it| it.0).max_by_key(|it| it.cut)
+        let saved = self.present.iter().flat_map(|it| &it.checkpoints);
+        saved.filter(|it| it.is_beyond(receipt.made_in().cluster, cut)).map(|it| it.state).max()
     }
 
     /// The last checkpoint since the last restore that has nothing beyond this state.
@@ -215,12 +220,13 @@ impl<'a> Findings<'a> {
         restore_began: u64,
     ) -> Option<StateId> {
         let run = StateId::history_of(origin.cluster, origin.history, restore_began);
-        let saved = self.present.iter().flat_map(|it| &it.saved_changes);
-        saved.filter(|it| it.0.history == run && it.1 <= cut).map(|it| it.0).max_by_key(|it| (it.cut, *it))
+        let saved = self.present.iter().flat_map(|it| &it.checkpoints);
+        let within = saved.filter(|it| it.state.history == run && it.last_change.is_some_and(|it| it <= cut));
+        within.map(|it| it.state).max_by_key(|it| (it.cut, *it))
     }
 
     /// P10: whether the store has gone back, or else the logs are from before a time without any. Nothing here tells which.
-    fn may_be_outdated(&self) -> bool {
+    pub fn may_be_outdated(&self) -> bool {
         let has_sign = self.stored.stopped.is_some() || self.stocks.iter().any(|it| it.is_passed_over);
         has_sign && self.map.is_none() && !self.stored.awaits_redo_logs()
     }
@@ -231,9 +237,6 @@ impl<'a> Findings<'a> {
         let missing = self.missing(&[&receipt.roll][usize::from(self.is_map_current(receipt))..]);
         match (&living[..], &missing[..]) {
             _ if !Rule::P10.holds() => Ok(()),
-            _ if self.may_be_outdated() => Err("the cluster may have gone on without these redo logs, since the \
-                 configuration store does not know them; if it has, empty their folders, start the nodes again, and restore"
-                .into()),
             ([], []) => {
                 self.stored.trouble().filter(|_| !self.stored.displaced.is_empty()).map_or(Ok(()), Err)
             }

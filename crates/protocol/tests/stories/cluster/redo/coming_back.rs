@@ -196,8 +196,9 @@ fn a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log() {
     };
     story.rig.configuration.given_up.clear();
     story.reboot(&ALL);
-    assert!(story.await_operator().reason.contains("may have gone on without"));
-    story.order(&[], Order::default());
+    let prospect = story.await_operator();
+    assert!(prospect.reason.contains("may have gone on without") && prospect.options == ["--force"]);
+    story.order(&[], Order { is_forced: true, ..Order::default() });
     assert!(story.await_comeback() >= durable);
     story.update(1);
     story.await_all_durable();
