@@ -190,6 +190,13 @@ These ran once each on the same machines, on 128 million records, with `cc6ea5da
 3. **A trip waits for a sweep.** It takes 29 to 35 ms where a bare one takes 5 to 7. More sweeps cost packets, which lost on the worst draw.
 4. **The sequencer's thread and link** bound `bounded`, and the slowest holder of a lock bounds a large call.
 
+## What the tail is made of
+
+The simulator's weather gives a p99 of 114 ms where calm real machines give 241, so it cannot say what the rest is. And no local run has made a load set members aside.
+
+1. Which stage do the slowest 1% of moves and large calls wait in, on which machines, and how does that change with the relay's pacing?
+2. What does the detector hold against the members that it sets aside while 2 billion records are loaded?
+
 ## One machine
 
 This is `0dc8cf44` in turn with 3f631199 on 32 quiet cores, with five nodes and three runs of 4 s each.
