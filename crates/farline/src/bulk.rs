@@ -5,6 +5,8 @@ use crate::rpc::Rpc;
 use crate::{Client, Deadline, Error, Fields, Handover, OtherSteps, Result, Table};
 use farline_protocol::Time;
 use farline_protocol::client::Token;
+use farline_protocol::map::{Cause, Map};
+use farline_protocol::timing::DELAY_LIMIT;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -13,10 +15,31 @@ const LOAD_STEP_BYTES: usize = 128 << 10;
 /// Commits take longer in a larger cluster, so within these bounds a load may have so much in flight for each member.
 const LOAD_BYTES_PER_MEMBER: usize = 32 << 10;
 const LOAD_BYTES_MAX: usize = 2 << 20;
-const LOADS_IN_FLIGHT_MIN: usize = 8;
-/// It has one more in flight after each that took less than this, and one fewer after any other. What all loads have in flight
-/// ends up queued before the slowest machine, which must not be made late by that (journal/loading.md).
-const LOAD_WAIT_MAX: Duration = Duration::from_millis(400);
+/// In a small cluster, it may have so many updates.
+const LOADS_IN_FLIGHT: usize = 8;
+
+/// How many updates a client's loads have in flight. What all loads have ends up queued before the slowest machine, which
+/// must not be made late by that (journal/pacing-by-laggards.md). So this goes by the delay, as LEDBAT does.
+#[derive(Debug, Default)]
+pub(crate) struct LoadPace {
+    /// How many there may be besides the first.
+    further: usize,
+    quickest: Option<Duration>,
+}
+
+impl LoadPace {
+    /// No commit waits for a member that trails. If it were outrun, it would have to be replaced.
+    fn allowed(&self, map: &Map) -> usize {
+        let is_catching_up = |member| map.cause(member) == Some(Cause::Late);
+        if map.crowd() > 0 && map.indexes().any(is_catching_up) { 1 } else { 1 + self.further }
+    }
+
+    fn note(&mut self, took: Duration, most: usize) {
+        let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
+        let is_quick = took < quickest + DELAY_LIMIT;
+        self.further = if is_quick { self.further + 1 } else { self.further.saturating_sub(1) }.min(most - 1);
+    }
+}
 
 /// An update of a load that is in flight.
 struct Sent<'a> {
@@ -134,11 +157,12 @@ impl Client {
         self.check_not_lost(fields.table(), ids)?;
         let most_bytes = (self.description().map.members.len() * LOAD_BYTES_PER_MEMBER).min(LOAD_BYTES_MAX);
         let step_bytes = step_records * (size_of::<u64>() + fields.table().record_bytes());
-        let most_in_flight = (most_bytes / step_bytes).max(LOADS_IN_FLIGHT_MIN);
-        let (mut records, mut allowed) = (records.peekable(), LOADS_IN_FLIGHT_MIN);
+        let most_in_flight = (most_bytes / step_bytes).max(LOADS_IN_FLIGHT);
+        let mut records = records.peekable();
         let (mut in_flight, mut failure) = (VecDeque::<Sent>::new(), None);
         let mut others = OtherSteps::default();
         loop {
+            let allowed = self.load_pace.allowed(&self.description().map);
             while failure.is_none() && in_flight.len() < allowed && records.peek().is_some() {
                 // Updates in flight together take effect in any order, so none may have an id of another.
                 let mut ids = Vec::new();
@@ -160,9 +184,10 @@ impl Client {
             }
             let Some(mut sent) = in_flight.pop_front() else { break };
             let mut result = self.await_update(sent.token).map(drop);
-            let was_quick = self.connection.now() < sent.began + LOAD_WAIT_MAX;
-            allowed =
-                if was_quick { allowed + 1 } else { allowed - 1 }.clamp(LOADS_IN_FLIGHT_MIN, most_in_flight);
+            // The last update of a load may be small, and quicker than any other could be.
+            if result.is_ok() && sent.rows.len() == step_records {
+                self.load_pace.note(self.connection.now() - sent.began, most_in_flight);
+            }
             if matches!(result, Err(Error::Paused)) && failure.is_none() {
                 result = self.send_again(&mut sent, handover, &mut step);
                 if result.is_ok() {
@@ -200,5 +225,24 @@ impl Client {
         client.connection.check_time_left().map_err(|_| Error::Paused)?;
         sent.token = client.awaited_token();
         client.start_filled(sent.token, handover, step.fill(sent.rows.iter().copied()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// So many loaders share a slowest machine that takes 125 µs over its part of each update.
+    #[test]
+    fn loads_keep_the_slowest_machine_busy_and_its_queue_short_however_far_away_they_are() {
+        for (loaders, trips_ms) in [(512, 60), (512, 500), (1024, 60)] {
+            let (mut pace, trips) = (LoadPace::default(), Duration::from_millis(trips_ms));
+            let work = |in_flight: usize| Duration::from_micros(125) * loaders * in_flight as u32;
+            for round in 0..100 {
+                let took = trips.max(work(1 + pace.further));
+                assert!(round < 20 || (work(1 + pace.further) >= trips && took < trips + 2 * DELAY_LIMIT));
+                pace.note(took, 16);
+            }
+        }
     }
 }

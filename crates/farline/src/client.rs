@@ -1,5 +1,6 @@
 //! Reads and updates, pipelined and blocking.
 
+use crate::bulk::LoadPace;
 use crate::carried::Carrying;
 use crate::connection::Connection;
 use crate::driver::Driver;
@@ -32,6 +33,7 @@ pub struct Client {
     pub(crate) carrying: Carrying,
     pub(crate) late_answers: LateAnswers,
     pub(crate) crowded: Crowded,
+    pub(crate) load_pace: LoadPace,
     pub(crate) last_serial: u64,
     /// The operations submitted, less those that `next_completion` has returned.
     pub(crate) untaken: usize,
@@ -108,6 +110,7 @@ impl Client {
             carrying: Carrying::default(),
             late_answers: LateAnswers::default(),
             crowded: Crowded::default(),
+            load_pace: LoadPace::default(),
             // So that the id of another client's update is never taken for one of its own.
             last_serial: crate::rpc::draw_random() >> 2,
             untaken: 0,

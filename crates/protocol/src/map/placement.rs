@@ -15,6 +15,10 @@ const MOVED_BYTES_MAX: u64 = 2 << 30;
 /// In a large cluster, a spare takes on further shards until it holds one for so many of its own.
 const REPLICAS_PER_SPARED_SHARD: usize = 8;
 
+/// Where that cluster goes round, a steady member takes so many new replicas of a rebuild before the next takes any. It is
+/// their spare meanwhile. After the loss of two machines, some member would have to copy as many anyway.
+const COPIES_PER_SPARE: usize = 3;
+
 /// A large cluster that goes round is founded on so many *trios* of replicas for each member, and each trio has several shards.
 /// A cut waits for some replica of every shard, so with a trio for each shard it would wait for all but the slowest few members.
 /// With fewer still, a rebuild would have too few sources (journal/trios.md).
@@ -34,6 +38,9 @@ pub struct Succession<'a> {
     /// Those of them that are late but stay: there is no doing without them, they have been replaced and may only have paused,
     /// or a roll still has their disks.
     pub late: Vec<NodeId>,
+    /// Those whose response times are known, from the steadiest on. Where updates go round all others, they wait for the
+    /// spares, and for the primary of a shard that lacks a replica.
+    pub steadiest: Vec<NodeId>,
     /// The memory that one replica of one shard takes, over all tables.
     pub shard_bytes: u64,
     /// The most that one has taken in a checkpoint.
@@ -88,6 +95,8 @@ impl Succession<'_> {
         for member in self.late.iter().filter_map(|&node| map.index_of(node)) {
             loads.members[member.index()].is_late = true;
         }
+        let ranks = self.ranks(&map);
+        loads.members.iter_mut().zip(&ranks).for_each(|(load, &rank)| load.rank = rank);
         loads.plan_copies(&mut map, &self.late);
         for shard in map.shard_ids() {
             let former: Vec<_> =
@@ -95,7 +104,7 @@ impl Succession<'_> {
             loads.add_spares(&mut map, shard, &former);
         }
         map.choose_sequencer(sequencer, &self.late);
-        map.choose_primaries(&self.late);
+        map.choose_primaries(&self.late, &ranks);
         self.let_the_replaced_go(&mut map);
         let were = Vec::from_iter(old.witnesses().iter().map(|it| old.members[it.index()].id));
         map.add_witnesses(&were, &self.late);
@@ -104,6 +113,14 @@ impl Succession<'_> {
         let drained = machines(old.members.iter().filter(is_drained));
         map.most_machines = old.most_machines.saturating_sub(drained).max(machines(&map.members));
         map
+    }
+
+    /// Each member's place among the steadiest. They count only in a large cluster that goes round, and that has tables.
+    fn ranks(&self, map: &Map) -> Vec<Option<usize>> {
+        let counts =
+            map.is_large() && !map.waits_for_all && self.shard_bytes > 0 && !self.steadiest.is_empty();
+        let rank = |node| self.steadiest.iter().position(|&it| it == node).unwrap_or(self.steadiest.len());
+        map.members.iter().map(|member| counts.then(|| rank(member.id))).collect()
     }
 
     /// A shard's surviving replicas, by their new positions. Those that are active and in step, or nearly, serve.
@@ -229,7 +246,7 @@ impl Map {
             holders.extend(followers.drain(..).map(|follower| follower.member));
             since.resize(holders.len(), CutNumber(0));
         }
-        map.choose_primaries(&[]);
+        map.choose_primaries(&[], &[]);
         map.add_witnesses(&[], &[]);
         map
     }
@@ -240,7 +257,7 @@ impl Map {
         self.shard_ids().for_each(|shard| loads.add_copies(self, shard));
         self.shard_ids().for_each(|shard| loads.add_spares(self, shard, &[]));
         self.five_witnesses = None;
-        self.choose_primaries(&[]);
+        self.choose_primaries(&[], &[]);
         self.add_witnesses(&[], &[]);
     }
 
@@ -352,6 +369,15 @@ struct Load {
     is_busy: bool,
     /// Whether it is to step aside as soon as it can, and so gets only what no other can take.
     is_late: bool,
+    /// Its place among the steadiest members, where that counts.
+    rank: Option<usize>,
+}
+
+impl Load {
+    /// Fills the steadiest member up to `most` of what it has `taken`, then the next, and begins again when all have as many.
+    fn turn(&self, taken: usize, most: usize) -> Option<(usize, usize)> {
+        Some((taken / most, self.rank?))
+    }
 }
 
 struct Loads {
@@ -456,6 +482,7 @@ impl Loads {
                 load.is_late,
                 is_spare && map.standings[index.index()].lateness_ms > 0,
                 is_spare && load.is_busy,
+                load.turn(load.incoming, COPIES_PER_SPARE).filter(|_| is_spare),
                 load.incoming,
                 load.replicas,
             ))
@@ -663,6 +690,7 @@ impl Loads {
                     map.standings[member.index()].lateness_ms,
                     load.is_busy,
                     load.spared.is_multiple_of(shards_per_spare),
+                    load.turn(load.spared, shards_per_spare),
                     load.held,
                 ))
             };

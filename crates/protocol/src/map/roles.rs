@@ -1,6 +1,6 @@
 //! Which of the members in a new map make the cuts, witness them, and lead the shards.
 
-use super::arrangement::{GOING_ROUND_FROM_MACHINES, Map, Placement, WITNESSES_MAX};
+use super::arrangement::{COPIES, GOING_ROUND_FROM_MACHINES, Map, Placement, WITNESSES_MAX};
 use crate::model::ids::{MemberIndex, NodeId};
 
 impl Map {
@@ -44,8 +44,9 @@ impl Map {
     }
 
     /// The witnesses keep their order. Reads and locks take several trips to a primary, so the `late` lead only where they
-    /// must, and so do the least steady, and the witnesses of a large cluster.
-    pub(super) fn choose_primaries(&mut self, late: &[NodeId]) {
+    /// must, and so do the least steady, and the witnesses of a large cluster. No lock goes round the primary of a shard that
+    /// lacks a replica (E10), so that is the best by its `ranks`.
+    pub(super) fn choose_primaries(&mut self, late: &[NodeId], ranks: &[Option<usize>]) {
         let mut led = vec![0; self.members.len()];
         let relieved = if self.is_large() { self.witnesses().to_vec() } else { Vec::new() };
         let sequencer = self.sequencer();
@@ -56,6 +57,7 @@ impl Map {
                     late.contains(&self.members[member].id),
                     self.standings[member].lateness_ms,
                     relieved.contains(&holders[rank]).then_some(holders[rank] == sequencer),
+                    ranks.get(member).filter(|_| since.len() < COPIES),
                     led[member],
                 )
             };

@@ -59,6 +59,11 @@ impl Occupancy {
         }
     }
 
+    /// Counts a batch of a load as large. A load would otherwise get many seconds ahead of a member that is slow to apply it.
+    pub fn note_load(&mut self, batch: BatchNumber) {
+        self.large[batch.index() % LARGE_PLACES] = batch;
+    }
+
     /// To be called for each batch before the next is begun.
     pub fn note(&mut self, batch: BatchNumber, posts: &Posts) {
         let places = if posts.row == Row::Usual { &mut self.usual[..] } else { &mut self.further[..] };

@@ -117,6 +117,7 @@ fn follow_after_saving(
         previous_epoch: old.epoch,
         members: roll.into_iter().map(standing).collect(),
         late: Vec::new(),
+        steadiest: Vec::new(),
         shard_bytes,
         saved_shard_bytes,
         floor: old.began,

@@ -52,6 +52,9 @@ impl Writer {
             lateness.compare_clocks(shared, sender.view, sender.outbox);
         }
         self.acknowledgements.occupancy.note(batch.number, &batch.delivery.posts);
+        if batch.delivery.is_bulk && sender.view.lagging_max > 0 {
+            self.acknowledgements.occupancy.note_load(batch.number);
+        }
         self.steps_begun.push(CommitStep::Post);
         self.batches.push_back(batch);
     }

@@ -16,7 +16,10 @@ mod clock;
 pub use clock::Clock;
 
 use crate::Time;
-use crate::timing::{CUTS_TO_SETTLE, DELAY_LIMIT, DELAY_MEMORY, MARGIN, SILENCE_LIMIT, STEADY_MARGIN};
+use crate::timing::{
+    CUTS_TO_SETTLE, DELAY_LIMIT, DELAY_MEMORY, LAG_IN_A_CROWD_MAX, MARGIN, RELAPSE_IN_A_CROWD, SILENCE_LIMIT,
+    STEADY_MARGIN,
+};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -40,6 +43,8 @@ pub struct Gauge {
     charged_until: Time,
     /// How long its last response took.
     pub latest: Duration,
+    /// The longest that one has taken, fading over [`RELAPSE_IN_A_CROWD`].
+    longest: Duration,
     /// How much one response time differs from the one before, as RTP measures it.
     jitter: Duration,
     delay: Duration,
@@ -67,6 +72,7 @@ impl Gauge {
             let difference = self.latest.abs_diff(now - asked);
             self.jitter = (self.jitter * (JITTER_MEMORY - 1) + difference) / JITTER_MEMORY;
             self.latest = now - asked;
+            self.longest = self.longest.max(self.latest.min(LAG_IN_A_CROWD_MAX));
             self.slow_run =
                 if self.latest > self.slow_beyond { self.slow_run + self.latest } else { Duration::ZERO };
             self.responded = Some(now);
@@ -94,7 +100,13 @@ impl Gauge {
         (SILENCE_LIMIT + self.leeway()).min(4 * self.leeway())
     }
 
-    /// How much of that is not chance. Distance makes responses long, and overload makes them vary too.
+    /// For how long it may be silent in a crowd that goes round. One that has lately come back from a long silence
+    /// probably will again, and a wrong verdict costs the others more than the wait.
+    pub fn patience_in_a_crowd(&self) -> Duration {
+        (OVERDUE_RATIO * self.longest).clamp(SILENCE_LIMIT, LAG_IN_A_CROWD_MAX)
+    }
+
+    /// How much of its response time is not chance. Distance makes responses long, and overload makes them vary too.
     pub fn steady_part(&self) -> Duration {
         self.latest.saturating_sub(JITTER_MEMORY / 2 * self.jitter)
     }
@@ -219,6 +231,7 @@ impl Delays {
         let unsteadiness = |it: &Gauge| JITTER_MEMORY * it.jitter + it.silence(now).saturating_sub(it.latest);
         let (usual, noise) = (self.usual(now), self.yardstick(unsteadiness));
         let kept = DELAY_MEMORY.div_duration_f64(DELAY_MEMORY + (now - self.charged_at));
+        let remembered = RELAPSE_IN_A_CROWD.div_duration_f64(RELAPSE_IN_A_CROWD + (now - self.charged_at));
         let spread = self.wait_for_the_rest(now, noise).saturating_sub(usual);
         self.spread = self.spread.mul_f64(kept) + spread.mul_f64(1.0 - kept);
         let allowed = allowance(usual + self.spread, noise + self.spread);
@@ -227,6 +240,10 @@ impl Delays {
             let slack = self.slack.get(node).copied().unwrap_or_default();
             if !gauge.delay.is_zero() {
                 gauge.delay = gauge.delay.mul_f64(kept);
+            }
+            // A shorter one earns no patience.
+            if OVERDUE_RATIO * gauge.longest > SILENCE_LIMIT {
+                gauge.longest = gauge.longest.mul_f64(remembered);
             }
             let Some(asked) = gauge.asked else { continue };
             let end = gauge.responded.unwrap_or(now);

@@ -80,6 +80,9 @@ impl FailureDetector {
         let awaits_another = map.crowd() > 0 && self.probes.gauges.iter().enumerate().any(is_next);
         for (index, (observed, gauge)) in self.nodes.iter_mut().zip(&self.probes.gauges).enumerate() {
             let silence = gauge.silence(now).max(self.rounds.silence(&observed.probed));
+            let is_gone_round = map.crowd() > 0 && map.may_lag() && index != map.sequencer().index();
+            let silence_limit =
+                if is_gone_round { silence_limit.max(gauge.patience_in_a_crowd()) } else { silence_limit };
             let evidence = late_with_probes.contains(&index).then_some("probes");
             let evidence = evidence.or(late_with_cuts.contains(&index).then_some("cuts"));
             let evidence =
@@ -125,6 +128,10 @@ impl FailureDetector {
     fn is_awaited(&self, index: usize, stalled: &[usize]) -> bool {
         let (map, member) = (&self.map, MemberIndex(index as u16));
         let stalled = Vec::from_iter(map.active().filter(|it| stalled.contains(&it.index())));
+        // In a crowd some few always stand still, and each that trailed would make a score of others awaited.
+        if map.crowd() > 0 {
+            return stalled.contains(&map.sequencer());
+        }
         let is_changing = self.nodes.iter().flat_map(|it| &it.status).any(|it| it.sealed > map.epoch);
         let needs_it = |placement: &Placement| match placement.serving() {
             // E10: a lock is any two of three words, or else the primary's.

@@ -246,6 +246,14 @@ impl FailureDetector {
         self.nodes[self.map.members.len()..].iter().map(|observed| observed.member.address)
     }
 
+    /// The nodes that have lately answered, by their mean response times.
+    pub fn steadiest(&self) -> Vec<NodeId> {
+        let mut means =
+            Vec::from_iter(self.nodes.iter().filter_map(|it| Some((it.mean.so_far()?, it.member.id))));
+        means.sort_by_key(|&(mean, _)| mean);
+        means.into_iter().map(|(_, node)| node).collect()
+    }
+
     /// How much longer than is `usual` it takes to hear from all the members that are well.
     pub fn spread(&self) -> Duration {
         self.probes.spread

@@ -37,6 +37,11 @@ impl Mean {
         self.time = (self.time * (self.responses - 1) + took.min(DELAY_LIMIT / 2)) / self.responses;
     }
 
+    /// The same after however few responses.
+    pub fn so_far(&self) -> Option<Duration> {
+        (self.responses > 0).then_some(self.time)
+    }
+
     pub fn get(&self) -> Option<Duration> {
         (self.responses >= Mean::RESPONSES_MIN).then_some(self.time)
     }
@@ -150,12 +155,9 @@ impl Observed {
     /// costs the others about a second, so after one such failure it is tried seldom.
     pub(super) fn begin_probation(&mut self, now: Time, map: &Map, has_relapsed: bool) {
         self.late_at = Some(now);
-        let after_relapse = match map.crowd() {
-            0 => PROBATION_AFTER_RELAPSE,
-            // The others go round a slow member, but every batch waits for the spares of one that trails.
-            _ if map.may_lag() => PROBATION,
-            _ => RELAPSE_IN_A_CROWD,
-        };
+        // Where the others go round a slow member, they gain less by its absence.
+        let after_relapse =
+            if map.crowd() > 0 && !map.may_lag() { RELAPSE_IN_A_CROWD } else { PROBATION_AFTER_RELAPSE };
         self.probation_ends = now + if has_relapsed { after_relapse } else { PROBATION };
     }
 

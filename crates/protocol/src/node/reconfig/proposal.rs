@@ -431,6 +431,7 @@ impl Pass<'_> {
             previous_epoch: self.base.previous_epoch(),
             members: Vec::new(),
             late,
+            steadiest: view.detector.steadiest(),
             shard_bytes: metadata.shard_bytes(),
             saved_shard_bytes: metadata.saved_shard_bytes,
             floor: view.floor,
