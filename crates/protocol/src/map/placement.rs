@@ -16,7 +16,8 @@ const MOVED_BYTES_MAX: u64 = 2 << 30;
 const REPLICAS_PER_SPARED_SHARD: usize = 8;
 
 /// Where that cluster goes round, a steady member takes so many new replicas of a rebuild before the next takes any. It is
-/// their spare meanwhile. After the loss of two machines, some member would have to copy as many anyway.
+/// their spare meanwhile. After the loss of two machines, some member would have to copy as many anyway. The least steady
+/// third takes none.
 const COPIES_PER_SPARE: usize = 3;
 
 /// A large cluster that goes round is founded on so many *trios* of replicas for each member, and each trio has several shards.
@@ -482,6 +483,7 @@ impl Loads {
                 load.is_late,
                 is_spare && map.standings[index.index()].lateness_ms > 0,
                 is_spare && load.is_busy,
+                is_spare && load.rank.is_some_and(|rank| 3 * rank >= 2 * map.members.len()),
                 load.turn(load.incoming, COPIES_PER_SPARE).filter(|_| is_spare),
                 load.incoming,
                 load.replicas,

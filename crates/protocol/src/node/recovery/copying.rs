@@ -80,6 +80,8 @@ pub struct Copier {
     /// Counts through the serving replicas. It moves on after a failure, and when the next is quicker.
     turn: usize,
     failures: usize,
+    /// Whether some READ has brought nothing under this map.
+    has_missed_a_source: bool,
     /// Since when it has asked for the present shard in vain, and how many failures there had been by then.
     waiting_since: Option<(Time, usize)>,
     /// The shards that no source would give, in the order in which they are tried again after all others.
@@ -107,6 +109,7 @@ impl Copier {
             next_interlude: Time::ZERO,
             turn: 0,
             failures: 0,
+            has_missed_a_source: false,
             waiting_since,
             postponed,
         }
@@ -118,6 +121,7 @@ impl Copier {
         self.carrier.restart();
         self.postponed.clear();
         self.pace.forget_sources();
+        self.has_missed_a_source = false;
     }
 
     /// Whether some shard's slots do not come.
@@ -145,6 +149,7 @@ impl Copier {
             self.scouted_at = now;
         } else if self.serial.take_if(|serial| *serial == label.serial).is_some() {
             (self.response, self.answered_at) = (Some(words.map(<[u64]>::to_vec)), now);
+            self.has_missed_a_source |= words.is_none();
         }
     }
 
@@ -196,7 +201,7 @@ impl Copier {
                     false => Haste::Alone,
                 };
                 self.next_try = self.answered_at + self.pace.note(self.source, times, haste);
-                let next = source_in_turn(role, shard, self.turn + 1);
+                let next = self.source_in_turn(role, shard, self.turn + 1);
                 self.turn += usize::from(self.pace.time_of(next) < self.pace.time_of(self.source));
                 self.waiting_since = None;
                 self.postponed.retain(|&other| other != shard);
@@ -250,7 +255,7 @@ impl Copier {
             shared.wake = shared.now;
             return;
         }
-        self.source = source_in_turn(role, end.shard, self.turn);
+        self.source = self.source_in_turn(role, end.shard, self.turn);
         (self.sent_at, self.scouted_at) = (shared.clock.now, shared.clock.now);
         let (peer, key) = (role.peer(self.source), role.map.member_key());
         let serial = *self.serial.insert(shared.serials.take(purpose::COPY));
@@ -261,6 +266,16 @@ impl Copier {
             let words = (slots_each * shape.slot_bytes() / 8) as usize;
             request.read(layout::table_region(shape.table), words, offsets.iter().copied());
         }
+    }
+
+    /// The primary has the locks and the spares' fetches to serve, so the others come first. But everybody waits for the
+    /// sequencer of a large cluster, which shares many shards with the one that it has followed.
+    fn source_in_turn(&self, role: &Role, shard: ShardId, turn: usize) -> MemberIndex {
+        let mut sources = role.map.placement(shard).serving().to_vec();
+        if sources.len() > 1 && role.map.crowd() > 0 && !self.has_missed_a_source {
+            sources.retain(|&it| it != role.map.sequencer());
+        }
+        sources[sources.len() - 1 - turn % sources.len()]
     }
 
     /// Begins the interludes if they are due, and returns whether any goes on.
@@ -343,10 +358,4 @@ impl Copier {
         self.run = Some(Run { end, stretches: again });
         Some(())
     }
-}
-
-/// The primary has the locks and the spares' fetches to serve, so the others come first.
-fn source_in_turn(role: &Role, shard: ShardId, turn: usize) -> MemberIndex {
-    let sources = role.map.placement(shard).serving();
-    sources[sources.len() - 1 - turn % sources.len()]
 }

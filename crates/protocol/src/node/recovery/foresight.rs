@@ -195,6 +195,7 @@ impl Foresight {
         }
     }
 
+    /// It answers as soon as one of the writers can go on. If it waited for the last batch, so would all the earlier ones.
     fn answer(&mut self, shared: &mut Shared) {
         let Foresight { writers, fetcher, questions, .. } = self;
         questions.retain_mut(|(rpc, ImageQuestion { ready, .. })| {
@@ -203,22 +204,24 @@ impl Foresight {
                 let writer =
                     writers.get_mut(&batches.writer_id).filter(|it| it.incarnation == batches.incarnation);
                 writer.is_some_and(|writer| {
-                    writer.told = writer.applied;
-                    writer.last_imaged(fetcher) < batches.last
+                    let lacks_some = writer.last_imaged(fetcher) < batches.last;
+                    writer.told = if lacks_some { writer.told } else { writer.applied };
+                    lacks_some
                 })
             });
-            if ready.is_empty() {
-                let imaged = writers.iter_mut().filter_map(|(&writer_id, writer)| {
-                    let last = writer.last_imaged(fetcher);
-                    (last > std::mem::replace(&mut writer.told, last)).then_some(Batches {
-                        writer_id,
-                        incarnation: writer.incarnation,
-                        last,
-                    })
-                });
-                shared.respond(*rpc, &Response::Imaged(imaged.collect()));
+            let imaged = Vec::from_iter(writers.iter_mut().filter_map(|(&writer_id, writer)| {
+                let last = writer.last_imaged(fetcher);
+                (last > std::mem::replace(&mut writer.told, last)).then_some(Batches {
+                    writer_id,
+                    incarnation: writer.incarnation,
+                    last,
+                })
+            }));
+            let waits = imaged.is_empty() && !ready.is_empty();
+            if !waits {
+                shared.respond(*rpc, &Response::Imaged(imaged));
             }
-            !ready.is_empty()
+            waits
         });
     }
 }

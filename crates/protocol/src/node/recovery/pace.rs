@@ -21,6 +21,9 @@ const SHORT_TRANSFER: Duration = Duration::from_millis(2);
 const TRANSFERS_APART: u32 = 4;
 /// But on a long network an update takes many trips anyway, and hardly feels a transfer as long as so many of the quickest.
 const UNFELT_TRIPS: u32 = 4;
+/// A narrow link makes every transfer long, and a machine that stands still only some. So a copy that is behind its schedule
+/// shrinks only after so many in a row.
+const LONG_TRANSFERS_BORNE: u32 = 4;
 /// What a source is expected to take until it has been tried.
 const UNTRIED: Duration = Duration::from_millis(20);
 
@@ -61,6 +64,8 @@ pub enum Haste {
 pub struct Pace {
     usual_bytes: u64,
     quickest_trip: Duration,
+    /// How many transfers in a row have been too long.
+    long_transfers: u32,
     /// The size of the next READ.
     pub bytes: u64,
     /// How long each source has lately taken over one of the usual size.
@@ -69,7 +74,13 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(usual_bytes: u64) -> Pace {
-        Pace { usual_bytes, quickest_trip: COPY_READ_TIME, bytes: usual_bytes, times: BTreeMap::new() }
+        Pace {
+            usual_bytes,
+            quickest_trip: COPY_READ_TIME,
+            long_transfers: 0,
+            bytes: usual_bytes,
+            times: BTreeMap::new(),
+        }
     }
 
     /// A new map numbers the members anew.
@@ -90,7 +101,8 @@ impl Pace {
             Haste::Alone if bytes > self.usual_bytes => COPY_READ_TIME.min(trip),
             Haste::Alone | Haste::BehindSchedule => COPY_READ_TIME,
         };
-        if transfer > allowed(self.bytes) {
+        self.long_transfers = if transfer > allowed(self.bytes) { self.long_transfers + 1 } else { 0 };
+        if self.long_transfers >= if haste == Haste::BehindSchedule { LONG_TRANSFERS_BORNE } else { 1 } {
             self.bytes = (self.bytes / 2).max(self.usual_bytes / SHRINKING_MAX);
         } else if 2 * transfer < allowed(2 * self.bytes) {
             self.bytes = (2 * self.bytes).min(GROWTH_MAX * self.usual_bytes);
@@ -143,6 +155,18 @@ mod tests {
                 percent = 100.0 * transfer.div_duration_f64(trip + transfer + rest);
             }
             assert_eq!((pace.bytes >> 10, percent.round() as u32), (expected_kib, expected_percent));
+        }
+    }
+
+    #[test]
+    fn a_copy_that_is_behind_shrinks_for_a_narrow_link_and_not_for_pauses() {
+        for (long_of_four, expected_kib) in [(3, 2048), (4, 64)] {
+            let mut pace = Pace::new(512 << 10);
+            for read in 0..40 {
+                let transfer = Duration::from_millis(if read % 4 < long_of_four { 80 } else { 10 });
+                pace.note(MemberIndex(0), [Duration::from_millis(20), transfer], Haste::BehindSchedule);
+            }
+            assert_eq!(pace.bytes >> 10, expected_kib);
         }
     }
 

@@ -22,8 +22,9 @@ struct Spare {
     member: MemberIndex,
     /// The question that is under way.
     serial: Option<u32>,
-    /// When it was first asked since it last answered.
+    /// When it was asked the oldest question that it has not answered in full, and the batches that are left of that.
     asked_at: Option<Time>,
+    owed: Vec<Batches>,
     has_news: bool,
     next_question: Time,
     next_question_ahead: Time,
@@ -61,6 +62,7 @@ impl Imaging {
             member,
             serial: None,
             asked_at: None,
+            owed: Vec::new(),
             has_news: false,
             next_question: Time::ZERO,
             next_question_ahead: Time::ZERO,
@@ -133,12 +135,21 @@ impl Imaging {
             (spare.has_news, spare.next_question) = (true, now + RETRY_INTERVAL);
             return;
         };
-        self.longest_wait = self.longest_wait.max(now - spare.asked_at.take().unwrap_or(now));
         for Batches { writer_id, incarnation, last } in answer {
             let progress = self.writers.get_mut(writer_id.index()).and_then(Option::as_mut);
             if let Some(Progress { imaged, .. }) = progress.filter(|it| it.incarnation == incarnation) {
                 imaged[label.part] = last.max(imaged[label.part]);
             }
+        }
+        spare.owed.retain(|batches| {
+            let progress = self.writers.get(batches.writer_id.index()).and_then(Option::as_ref);
+            progress.is_some_and(|it| {
+                it.incarnation == batches.incarnation && it.imaged[label.part] < batches.last
+            })
+        });
+        spare.has_news |= self.writers.iter().flatten().any(|it| it.imaged[label.part] < it.wanted);
+        if let Some(asked_at) = spare.asked_at.take_if(|_| spare.owed.is_empty()) {
+            self.longest_wait = self.longest_wait.max(now - asked_at);
         }
     }
 
@@ -163,7 +174,10 @@ impl Imaging {
                     last: wanted,
                 })
             };
-            let ready = (0..).zip(&self.writers).filter_map(unanswered).collect();
+            let ready = Vec::from_iter((0..).zip(&self.writers).filter_map(unanswered));
+            if spare.asked_at.is_none() {
+                (spare.asked_at, spare.owed) = (Some(shared.now), ready.clone());
+            }
             let question = ImageQuestion { cluster: role.map.cluster, epoch: role.map.epoch, ready };
             let tag = tags::tag(
                 purpose::IMAGING,
@@ -175,7 +189,6 @@ impl Imaging {
                 tag,
                 &message::encode(&Request::FetchImages(question)),
             );
-            spare.asked_at.get_or_insert(shared.now);
             (spare.has_news, spare.next_question) = (false, shared.now + interval);
             spare.next_question_ahead = shared.now + IMAGE_LOOK_INTERVAL;
         }

@@ -195,6 +195,69 @@ fn a_member_may_stand_still_for_most_of_a_second_unless_updates_wait_for_it() {
     }
 }
 
+/// No eviction frees a lock until it has settled, so the update waits for the member's whole second.
+#[test]
+fn a_member_that_stops_together_with_the_holder_of_a_lock_holds_an_update_up_for_little_over_a_second() {
+    let mut story = Story::new();
+    let add = story.step(Action::Plain(Change::AddInteger), 1);
+    story.submit(Rig::neighbour, &[add]);
+    story.await_commit_of(Rig::neighbour);
+    story.rig.run(PROMPT_MS);
+    story.rig.hold(|it| it.from == rig::NEIGHBOUR && !it.is_swap());
+    story.submit(Rig::neighbour, &[add]);
+    story.rig.run(PROMPT_MS);
+    story.rig.freeze(story.others[1]);
+    story.submit(first, &[add]);
+    assert!(!story.is_done_within(950), "the lock was not held");
+    assert!(story.is_done_within(300), "the update waits for long after the member's second");
+    story.await_commit_of(first);
+}
+
+#[test]
+fn a_load_gets_only_a_few_batches_ahead_of_a_member_that_lags() {
+    let mut rig = Rig::going_round(NODES, Settings::default());
+    let (table, others) =
+        (rig.create(4096), Vec::from_iter((1..=NODES).filter(|it| !rig.witnesses().contains(it))));
+    rig.add(table);
+    let mut story = Story { rig, table, others, id: 0 };
+    story.let_the_primary_lag();
+    for batch in 0..=layout::LARGE_PLACES {
+        story.rig.begin_adding(table, 0..1024);
+        assert_eq!(story.is_done_within(2 * PROMPT_MS), batch < layout::LARGE_PLACES);
+        story.rig.client.next_done();
+    }
+    story.let_lag(&[]);
+    assert!(story.is_done_within(2 * PROMPT_MS));
+}
+
+#[test]
+fn a_batch_waits_for_no_image_that_only_another_writer_needs() {
+    let mut story = Story::new();
+    story.submit(Rig::neighbour, &[story.step(Action::Counter(Change::AddInteger), 1)]);
+    story.await_commit_of(Rig::neighbour);
+    story.rig.freeze(story.others[0]);
+    story.rig.run_until(FAILOVER_MS, |rig| rig.map().active().count() < NODES.into());
+    let add = story.step(Action::Counter(Change::AddInteger), 1);
+    for client in [first, Rig::neighbour] {
+        story.submit(client, &[add]);
+        story.await_commit_of(client);
+    }
+    let holders_of = |id| holders(&story.rig, story.table, id);
+    let spare = holders_of(story.id)[2];
+    let is_spared = |&id: &u64| story.rig.map().placement(story.table.place(id).shard()).serving().len() < 3;
+    let other = (story.id + 1..RECORDS).filter(is_spared).find(|&id| holders_of(id)[2] == spare).unwrap();
+    story.rig.hold(move |it| it.from == spare && it.request().is_none() && it.is_fetch());
+    story.submit(Rig::neighbour, &[Step { place: story.table.place(other), ..add }]);
+    for _ in 0..5 {
+        story.submit(first, &[add]);
+        assert!(story.is_done_within(PROMPT_MS));
+        story.await_commit_of(first);
+    }
+    assert!(!story.rig.neighbour().has_done());
+    story.rig.release();
+    story.await_commit_of(Rig::neighbour);
+}
+
 /// To set it aside would cost two changes of map, and gain nothing.
 #[test]
 fn a_member_that_answers_its_probes_may_stay_most_of_a_second_behind_the_cuts() {

@@ -1,7 +1,7 @@
 //! Among over 32 members, what would be harmless if a few did it must not be done by all at once.
 
 use super::*;
-use farline_protocol::model::ids::NodeId;
+use farline_protocol::model::ids::{MemberIndex, NodeId};
 use farline_protocol::wire::message::Probe;
 use std::collections::BTreeSet;
 
@@ -193,17 +193,83 @@ fn a_node_that_was_replaced_for_being_too_slow_does_not_join_again_as_soon_as_it
     assert_eq!(rig.map().members.len(), 33);
 }
 
+/// Stops some members for so long, and returns whether they are all still active then.
+fn stays_through_a_stop(rig: &mut Rig, members: &[u16], milliseconds: u64) -> bool {
+    members.iter().for_each(|&member| rig.freeze(member));
+    rig.run(milliseconds);
+    members.iter().for_each(|&member| rig.thaw(member));
+    members.iter().all(|&member| rig.is_active(member))
+}
+
+fn without_a_role(rig: &Rig) -> Vec<u16> {
+    Vec::from_iter(rig.hosts.keys().copied().filter(|it| !rig.witnesses().contains(it)))
+}
+
 #[test]
-fn a_crowd_that_goes_round_takes_a_member_back_soon_even_after_a_relapse() {
+fn a_crowd_that_goes_round_waits_longer_for_a_member_that_has_lately_woken_and_keeps_it_out_after_a_relapse()
+{
     let mut rig = Rig::going_round(34, Settings::default());
-    let member = (1..).find(|it| !rig.witnesses().contains(it)).unwrap();
-    for _ in 0..2 {
-        rig.freeze(member);
-        rig.run_until(1500, |rig| !rig.is_active(member));
-        rig.thaw(member);
-        rig.run_until(5000, |rig| rig.is_active(member));
-        rig.run(200);
+    let member = without_a_role(&rig)[0];
+    assert!(!stays_through_a_stop(&mut rig, &[member], 1500));
+    rig.run_until(5000, |rig| rig.is_active(member));
+    rig.run(1000);
+    assert!(stays_through_a_stop(&mut rig, &[member], 1500));
+    rig.run(1000);
+    assert!(!stays_through_a_stop(&mut rig, &[member], 2400));
+    assert!(rig.run_until(11_000, |rig| rig.is_active(member)) > 6000);
+    rig.run(45_000);
+    assert!(!stays_through_a_stop(&mut rig, &[member], 1500));
+}
+
+#[test]
+fn a_crowd_that_goes_round_bears_several_members_that_stand_still_for_most_of_a_second() {
+    let mut rig = Rig::going_round(34, Settings::default());
+    let members = without_a_role(&rig);
+    rig.run(500);
+    assert!(stays_through_a_stop(&mut rig, &members[..4], 800));
+    rig.run(1000);
+    assert_eq!(rig.maps.len(), 1);
+}
+
+#[test]
+fn updates_wait_for_none_of_the_less_steady_members_while_one_trails_or_is_rebuilt() {
+    let mut rig = Rig::going_round(34, Settings::default());
+    let (table, members) = (rig.create(4096), without_a_role(&rig));
+    let (gone, unsteady) = (members[0], Vec::from_iter(members[1..].iter().copied().step_by(4)));
+    unsteady.iter().for_each(|&member| rig.host(member).lag_ms = 2);
+    rig.run(3000);
+    rig.hold(|message| message.copied_offset().is_some());
+    rig.freeze(gone);
+    for cause in [Cause::Late, Cause::Lost] {
+        rig.run_until(8000, |rig| rig.cause(gone) == Some(cause));
+        let map = rig.map();
+        let is_unsteady = |it: &MemberIndex| unsteady.contains(&map.members[it.index()].address.port());
+        for placement in map.shards.iter().filter(|it| it.serving().len() < 3) {
+            assert!(!placement.spares().iter().any(is_unsteady), "{cause:?}");
+            assert!(!is_unsteady(&placement.holders[0]) || placement.serving().iter().all(is_unsteady));
+        }
     }
+    rig.release();
+    rig.add(table);
+}
+
+#[test]
+fn a_rebuild_reads_from_the_sequencer_only_if_another_source_cannot_be_reached() {
+    let mut rig = Rig::going_round(34, Settings::default());
+    let table = rig.create(4096);
+    let [sequencer, other, gone, ..] = rig.witnesses()[..] else { panic!("there are five witnesses") };
+    rig.hold(move |it| it.to == other && it.copied_offset().is_some());
+    rig.crash(gone);
+    let reads_the_sequencer =
+        |rig: &mut Rig| rig.wire.iter().any(|it| it.to == sequencer && it.copied_offset().is_some());
+    let began_ms = rig.now_ms;
+    rig.run_until(1000, |rig| reads_the_sequencer(rig) || rig.now_ms >= began_ms + 900);
+    assert!(rig.map().is_rebuilding() && !reads_the_sequencer(&mut rig));
+    rig.reset(|it| it.to == other && it.copied_offset().is_some());
+    rig.run_until(100, reads_the_sequencer);
+    rig.release();
+    rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() == 0);
+    rig.add(table);
 }
 
 #[test]
