@@ -40,6 +40,11 @@ impl Logged {
         self.sandbox.path(&format!("disk-{number}"))
     }
 
+    /// Its node may add a file meanwhile.
+    fn remove_disk(&self, disk: usize) {
+        wait_until("the folder has gone", || fs::remove_dir_all(self.disk(disk)).is_ok());
+    }
+
     fn files(&self, disk: usize) -> Vec<PathBuf> {
         let paths = fs::read_dir(self.disk(disk)).unwrap().map(|entry| entry.unwrap().path());
         paths.filter(|path| path.extension().is_some_and(|it| it == "redo")).collect()
@@ -144,8 +149,7 @@ fn a_disk_whose_files_are_deleted_stops_no_update_and_is_written_anew() {
         wait_until("it has new files", || !logged.files(0).is_empty());
         assert_eq!(records(&logged.await_three_copies()), 3000);
 
-        // The node may add a file meanwhile.
-        wait_until("the folder has gone", || fs::remove_dir_all(logged.disk(1)).is_ok());
+        logged.remove_disk(1);
         wait_until("status names it", || logged.troubles().contains("cannot be written"));
         await_transfers();
     });
@@ -213,7 +217,7 @@ fn status_says_how_far_durable_is_behind_and_names_a_disk_that_holds_it_back() {
     let bank = Bank::open(&mut connect(&logged.cluster), "bank", 1000);
     bank.under_load(&logged.cluster, 1, |await_transfers| {
         await_durable(&logged);
-        fs::remove_dir_all(logged.disk(1)).unwrap();
+        logged.remove_disk(1);
         wait_until("it is held up", || durability(&logged)["holdup"].is_string());
         let stuck = durability(&logged);
         await_transfers();
@@ -262,7 +266,7 @@ fn sync_returns_when_three_disks_have_a_change_and_says_which_disk_it_waits_for(
     let address =
         connect(&logged.cluster).status().unwrap().nodes.into_iter().find(|it| it.pid == logged.pids[1]);
     let address = address.unwrap().address;
-    fs::remove_dir_all(logged.disk(1)).unwrap();
+    logged.remove_disk(1);
     succeed(&mut logged.farline("update t 7.a=5"));
     fail(&mut logged.farline("sync --timeout 1s"), &format!("the disk of {address}"));
 

@@ -33,7 +33,10 @@ fn hash_rust(path: &Path, hasher: &mut DefaultHasher) {
 #[test]
 fn new_seeds_change_with_the_sources_and_with_nothing_else() {
     let hash_of = |copy: &str, files: &[(&str, &str)]| {
-        let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("sources").join(copy);
+        // Several test programs have this test, and run at once.
+        let folder = Path::new(env!("CARGO_TARGET_TMPDIR"))
+            .join(concat!("sources-", env!("CARGO_CRATE_NAME")))
+            .join(copy);
         fs::create_dir_all(folder.join("inner")).unwrap();
         files.iter().for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
         let mut hasher = DefaultHasher::new();

@@ -26,8 +26,17 @@ impl Wire {
 
     /// Where a table's slots lie, as `node` has it.
     pub fn shape(&mut self, node: SocketAddr, table: &str) -> Shape {
-        let Response::Described(description) = self.ask(node, &Request::Describe(None)) else { panic!() };
-        description.tables.iter().find(|entry| entry.spec.name == table).unwrap().shape
+        let mut tables = None;
+        wait_until("the node describes its tables", || {
+            match self.ask(node, &Request::Describe(None)) {
+                Response::Described(description) => tables = Some(description.tables),
+                // It is between two maps, or has yet to hear from a member again. A client would ask again too.
+                Response::NotNow(reason) | Response::Blocked(reason) => eprintln!("{node} says: {reason}"),
+                other => panic!("{other:?}"),
+            }
+            tables.is_some()
+        });
+        tables.unwrap().iter().find(|entry| entry.spec.name == table).unwrap().shape
     }
 
     /// How far `node` is with the replicas that it copies or follows.
