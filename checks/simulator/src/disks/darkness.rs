@@ -86,23 +86,7 @@ impl World {
     fn note_comeback(&mut self, map: Arc<Map>, metadata: &Metadata) -> Result<(), Violation> {
         let (darkness, disks) =
             self.darkness.as_mut().zip(self.disks.as_mut()).expect("the power has been cut");
-        let is_recovered = |it: &&Receipt| it.made_in().cluster == map.cluster && !it.foundings.is_empty();
-        let Some(receipt) = metadata.receipt.as_deref().filter(is_recovered) else {
-            return match darkness.owed {
-                Some(owed) => {
-                    Err(format!("an empty cluster has been founded, though cut {owed} was durable"))
-                }
-                None => {
-                    self.maps.push((self.stage.now, Arc::clone(&map)));
-                    (darkness.comeback, disks.truth) = (Some((map, Vec::new())), Default::default());
-                    Ok(())
-                }
-            };
-        };
-        let (kept, last) = (
-            receipt.earlier.last().expect("a history has ended").1,
-            &self.maps.last().expect("one has opened").1,
-        );
+        let last = &self.maps.last().expect("one has opened").1;
         let lives = |member: &Member| {
             self.hosts
                 .values()
@@ -113,13 +97,28 @@ impl World {
                 .values()
                 .any(|host| host.member.id == last.members[it.index()].id && host.serves(&self.stage, last))
         };
-        match darkness.order.take() {
-            _ if last.are_a_quorum(serves) => {
-                return Err("the old cluster still serves beside the new".into());
-            }
-            None if last.members.iter().any(lives) => {
-                return Err("the cluster has gone back by itself, though a member lives".into());
-            }
+        if last.are_a_quorum(serves) {
+            return Err("the old cluster still serves beside the new".into());
+        } else if darkness.order.is_none() && last.members.iter().any(lives) {
+            return Err("the cluster has gone back by itself, though a member lives".into());
+        }
+        let order = darkness.order.take();
+        let is_recovered = |it: &&Receipt| it.made_in().cluster == map.cluster && !it.foundings.is_empty();
+        let Some(receipt) = metadata.receipt.as_deref().filter(is_recovered) else {
+            return match darkness.owed {
+                Some(owed) => {
+                    Err(format!("an empty cluster has been founded, though cut {owed} was durable"))
+                }
+                None => {
+                    self.maps.push((self.stage.now, Arc::clone(&map)));
+                    (darkness.survivors, darkness.has_unrecorded) = Default::default();
+                    (darkness.comeback, disks.truth) = (Some((map, Vec::new())), Default::default());
+                    Ok(())
+                }
+            };
+        };
+        let kept = receipt.earlier.last().expect("a history has ended").1;
+        match order {
             Some(true) => darkness.owed = darkness.owed.min(Some(kept)),
             order if darkness.owed > Some(kept) => {
                 return Err(format!(
