@@ -43,6 +43,8 @@ impl MapNote {
         self.leave(word);
         if map.leaves_rivals_behind() {
             warn_of(self.place.void());
+            // The thread may have been so quick that this map's own note has just been voided.
+            self.leave(word);
         }
     }
 
