@@ -29,10 +29,15 @@ def serves(world: World) -> bool:
 
 
 def follow_advice(world: World) -> bool:
-    """Runs the `recover` that `status` offers, if no member lives and it gives up nothing durable."""
+    """Runs the `recover` that `status` offers, if no member lives and it gives up nothing durable.
+
+    Or it runs the `repair`: every machine is on and in reach, so the members that are missing have ended.
+    """
     first = world.members[0]
     advice = world.cluster.command(first, "status", 40).output
     offer = re.search(r"^  farline (recover .*)", advice, re.MULTILINE)
+    if not offer and "farline repair --confirm-ended" in advice:
+        return world.cluster.command(first, "repair --confirm-ended", 60).status == 0
     if not offer or any(words in advice for words in ("farline salvage", "--force", "--empty")):
         return False
     return world.cluster.command(first, offer[1], 60).status == 0
