@@ -43,29 +43,29 @@ impl Loans {
         Ok(())
     }
 
-    /// All workers call this together. If any partitions have changed hands, it says so.
-    pub fn review(&mut self, crew: &mut Crew, graph_edges: u64) -> Result<Option<String>> {
+    /// All workers call this at the same point, and it takes no meeting. If any partitions have changed hands, it says so.
+    pub fn review(&mut self, crew: &mut Crew, graph_edges: u64) -> Option<String> {
         if crew.teams.len() == 1 {
-            return Ok(None);
+            return None;
         }
-        let seconds = crew.gather(crew.stopwatch().as_secs_f64())?;
+        let seconds = crew.stopwatches();
         let period = longest(seconds.iter().copied());
         let least = if self.has_judged { crew.scaled(LATER_PERIOD_S_MIN) as f64 } else { PERIOD_S_MIN };
         if period < least.max(PERIOD_S_PER_EDGE * graph_edges as f64 / crew.size as f64) {
-            return Ok(None);
+            return None;
         }
         crew.restart_stopwatch();
         self.has_judged = true;
         let (holders, due) = share_out(&crew.holders, &crew.teams, &seconds);
         if due > (1.0 - SAVING_MIN) * period {
-            return Ok(None);
+            return None;
         }
         let (moved, all) =
             (holders.iter().zip(&*crew.holders).filter(|(new, old)| new != old).count(), holders.len());
         self.adopt(crew, holders);
-        Ok(Some(format!(
+        Some(format!(
             "{moved} of {all} partitions go to quicker parts, so that {period:.1} s of work take {due:.1}"
-        )))
+        ))
     }
 
     /// The last review has judged by other work than is to come, so the next is due as soon as a first one.

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use farline::{Client, Schema, Table};
 use farline_group::{Depot, Group, View};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 const LARGE_RUN_WORKERS: usize = 128;
 
@@ -33,6 +33,32 @@ impl fmt::Display for Refusal {
 
 impl std::error::Error for Refusal {}
 
+/// What a worker says of itself in each gathering and exchange, so that it takes no meeting of its own.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Aside {
+    /// By its [stopwatch](Crew::stopwatches).
+    seconds: f32,
+    reads: u64,
+}
+
+/// The step that is under way.
+struct Lap {
+    began: Instant,
+    /// The time in calls that all make together, and their number.
+    together: (Duration, u32),
+    /// The time for which it has waited for its reads and moves.
+    waited: Duration,
+    /// The reads of its blocks, and the sum of their times.
+    trips: (u32, Duration),
+}
+
+impl Lap {
+    fn new() -> Self {
+        let (together, waited, trips) = Default::default();
+        Self { began: Instant::now(), together, waited, trips }
+    }
+}
+
 /// One worker's side. All must make the same calls in the same order.
 pub struct Crew<'a> {
     pub client: &'a mut Client,
@@ -46,6 +72,8 @@ pub struct Crew<'a> {
     pub teams: Vec<Range<usize>>,
     /// It is put forward by each call that waits for the others.
     busy_since: Instant,
+    /// By rank, the latest.
+    asides: Vec<Aside>,
     /// By rank, one of its partitions.
     addresses: Vec<u32>,
     /// The records that it has read from levels' tables, and not yet counted in the run's figures.
@@ -54,8 +82,7 @@ pub struct Crew<'a> {
     pub is_in_order: bool,
     /// The run's tables that it has opened. To find one takes a trip to the sequencer.
     tables: HashMap<String, Table>,
-    /// When the last step ended, what the stopwatch had been put forward by since, and in how many calls.
-    lap: (Instant, Duration, u32),
+    lap: Lap,
 }
 
 impl<'a> Crew<'a> {
@@ -70,6 +97,7 @@ impl<'a> Crew<'a> {
         Self {
             teams: teams.collect(),
             busy_since: Instant::now(),
+            asides: vec![Aside::default(); size],
             client,
             group,
             view,
@@ -80,7 +108,7 @@ impl<'a> Crew<'a> {
             reads: 0,
             is_in_order: false,
             tables: HashMap::new(),
-            lap: (Instant::now(), Duration::ZERO, 0),
+            lap: Lap::new(),
         }
     }
 
@@ -90,30 +118,63 @@ impl<'a> Crew<'a> {
         (bounds.end() * self.size / LARGE_RUN_WORKERS).clamp(*bounds.start(), *bounds.end())
     }
 
-    /// For how long this worker has been at its own work, and in no call that all make together.
-    pub fn stopwatch(&self) -> Duration {
-        self.busy_since.elapsed()
+    /// For how many seconds each worker had been at its own work, and in no call that all make together, when it last said so.
+    pub fn stopwatches(&self) -> Vec<f64> {
+        self.asides.iter().map(|aside| aside.seconds.into()).collect()
     }
 
     pub fn restart_stopwatch(&mut self) {
         self.busy_since = Instant::now();
+        self.asides.iter_mut().for_each(|aside| aside.seconds = 0.0);
+    }
+
+    /// The reads of all workers, as far as they have told of them. Those then count as none.
+    pub fn take_reads(&mut self) -> u64 {
+        self.reads -= self.asides[self.rank].reads;
+        self.asides.iter_mut().map(|aside| std::mem::take(&mut aside.reads)).sum()
+    }
+
+    fn aside(&self) -> Aside {
+        Aside { seconds: self.busy_since.elapsed().as_secs_f32(), reads: self.reads }
+    }
+
+    fn hear<T>(&mut self, all: Vec<(Aside, T)>) -> Vec<T> {
+        let values;
+        (self.asides, values) = all.into_iter().unzip();
+        values
     }
 
     /// Logs the step that has just ended, in the first worker of each part.
     pub fn lap(&mut self, step: impl fmt::Display) {
-        let (began, together, calls) = std::mem::replace(&mut self.lap, (Instant::now(), Duration::ZERO, 0));
+        let Lap { began, together: (together, calls), waited, trips: (trips, length) } =
+            std::mem::replace(&mut self.lap, Lap::new());
         if self.teams.iter().any(|team| team.start == self.rank) {
-            let [all_s, together_s] = [began.elapsed(), together].map(|it| it.as_secs_f64());
+            let [all_s, together_s, waited_s, trip_s] =
+                [began.elapsed(), together, waited, length / trips.max(1)].map(|it| it.as_secs_f64());
             tracing::debug!(
-                "{step}: {all_s:.3} s, of which {together_s:.3} s in {calls} calls with the others"
+                "{step}: {all_s:.3} s, of which {together_s:.3} s in {calls} calls with the others, \
+                 and {waited_s:.3} s waiting for moves and {trips} reads of {trip_s:.3} s"
             );
         }
+    }
+
+    /// Waits a while for a submitted read or move to end.
+    pub fn poll(&mut self) {
+        let began = Instant::now();
+        self.client.poll(Duration::from_millis(100));
+        self.lap.waited += began.elapsed();
+    }
+
+    /// Counts a read of a block that has just ended.
+    pub fn count_read(&mut self, records: usize, began: Instant) {
+        self.reads += records as u64;
+        self.lap.trips = (self.lap.trips.0 + 1, self.lap.trips.1 + began.elapsed());
     }
 
     fn together<'b, T>(&'b mut self, call: impl FnOnce(&'b mut Group, &mut Client) -> T) -> T {
         let (began, result) = (Instant::now(), call(self.group, self.client));
         self.busy_since += began.elapsed();
-        (self.lap.1, self.lap.2) = (self.lap.1 + began.elapsed(), self.lap.2 + 1);
+        self.lap.together = (self.lap.together.0 + began.elapsed(), self.lap.together.1 + 1);
         result
     }
 
@@ -130,7 +191,9 @@ impl<'a> Crew<'a> {
 
     /// Returns the value that each worker brought.
     pub fn gather<T: Serialize + DeserializeOwned>(&mut self, value: T) -> Result<Vec<T>> {
-        Ok(self.together(|group, client| group.gather(client, value))?)
+        let own = (self.aside(), value);
+        let all = self.together(|group, client| group.gather(client, own))?;
+        Ok(self.hear(all))
     }
 
     /// Combines the workers' values in the order of their ranks. All get the same result.
@@ -159,22 +222,34 @@ impl<'a> Crew<'a> {
         Ok(self.tables[name].clone())
     }
 
-    /// Opens a table of the run, which the first worker creates if it is not there.
-    pub fn create_table(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
-        let fits = match (self.rank == 0).then(|| self.group.table(self.client, name, schema, record_count)) {
-            Some(Err(error @ farline::Error::TooLarge(_))) => Err(error.into()),
-            other => Ok(other.transpose()?),
-        };
-        match self.agree(fits)? {
-            Some(table) => Ok(table),
-            None => self.table(name, schema, record_count),
+    /// Has the first worker create a table of the run, if it is not there. It waits for nobody, and returns why there is no room.
+    pub fn found_table(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Option<String>> {
+        let began = Instant::now();
+        let table = (self.rank == 0).then(|| self.table(name, schema, record_count)).transpose();
+        self.busy_since += began.elapsed();
+        match table {
+            Err(error) if matches!(error.downcast_ref(), Some(farline::Error::TooLarge(_))) => {
+                Ok(Some(format!("{error:#}")))
+            }
+            other => other.map(|_| None),
         }
+    }
+
+    /// As [`gather`](Self::gather), but if any worker brings a `reason`, all get the first as a [`Refusal`].
+    pub fn gather_unless<T: Serialize + DeserializeOwned>(
+        &mut self,
+        reason: Option<String>,
+        value: T,
+    ) -> Result<Vec<T>> {
+        let all = self.gather(reason.map_or(Ok(value), Err))?;
+        Ok(all.into_iter().collect::<Result<_, String>>().map_err(Refusal)?)
     }
 
     /// Sends a message to each worker, and returns the message from each.
     pub fn exchange<T: Serialize + DeserializeOwned>(&mut self, messages: Vec<T>) -> Result<Vec<T>> {
         let (mut received, mut parcels) = (Vec::from_iter((0..self.size).map(|_| None)), Vec::new());
-        for (rank, message) in messages.into_iter().enumerate() {
+        let aside = self.aside();
+        for (rank, message) in messages.into_iter().map(|message| (aside, message)).enumerate() {
             match rank == self.rank {
                 true => received[rank] = Some(message),
                 false => parcels.push((self.addresses[rank], postcard::to_stdvec(&message)?)),
@@ -185,6 +260,7 @@ impl<'a> Crew<'a> {
         for parcel in delivery.parcels {
             received[parcel.sender] = postcard::from_bytes(parcel.bytes).ok();
         }
-        received.into_iter().collect::<Option<_>>().context("cannot understand another worker")
+        Ok(self
+            .hear(received.into_iter().collect::<Option<_>>().context("cannot understand another worker")?))
     }
 }

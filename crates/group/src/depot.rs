@@ -16,6 +16,8 @@ const PREFIX: &str = "depot/";
 const OFFSET_BYTES: usize = size_of::<u64>();
 /// About so much is written or read at a time.
 const STEP_BYTES: usize = 16 << 20;
+/// In the number of a depot whose pieces are not in the order of their partitions, but of the members that have those at first.
+const BY_MEMBER: u64 = 1 << 63;
 
 /// Names what one [`deposit`](Group::deposit) has left. Put it in the state that is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +32,13 @@ pub struct Depot {
 impl Depot {
     fn name(self) -> String {
         format!("{}.{}", self.generation, self.number)
+    }
+
+    /// Which of a sender's pieces is this partition's. A member's lie side by side, so that they share their pages.
+    fn place(self, partition: usize) -> usize {
+        let step = if self.number & BY_MEMBER == 0 { 1 } else { self.senders };
+        let member = partition % step;
+        member * (self.partitions / step) + member.min(self.partitions % step) + partition / step
     }
 
     /// Where a sender's index starts.
@@ -69,23 +78,22 @@ impl Group {
         let (tables, session) = (self.tables.clone(), self.session(client)?);
         let (table, guard) =
             (&session.find(client, &tables, depot)?, session.generation.record_of(session.rank));
-        let starts = partitions
-            .iter()
-            .flat_map(|it| (0..depot.senders).map(move |sender| depot.index(sender) + OFFSET_BYTES * it));
-        let ranges = Vec::from_iter(starts.map(|start| (table, start..start + 2 * OFFSET_BYTES)));
-        let (mut bounds, most) = (vec![Vec::new(); ranges.len()], STEP_BYTES / PAGE_BYTES);
-        for (ranges, bounds) in ranges.chunks(most).zip(bounds.chunks_mut(most)) {
-            pages::fetch(client, guard, ranges, bounds)?;
+        let starts = (0..depot.senders).flat_map(|sender| {
+            partitions.iter().map(move |&it| depot.index(sender) + OFFSET_BYTES * depot.place(it))
+        });
+        let (ranges, mut pieces) =
+            (Vec::from_iter(starts.map(|start| start..start + 2 * OFFSET_BYTES)), Vec::new());
+        for ranges in ranges.chunks(STEP_BYTES / PAGE_BYTES) {
+            let bounds = pages::glance(client, (guard, None), table, ranges)?;
+            pieces.extend(bounds.iter().map(|it| pages::word(it)..pages::word(&it[OFFSET_BYTES..])));
         }
 
-        let pieces =
-            Vec::from_iter(bounds.iter().map(|it| pages::word(it)..pages::word(&it[OFFSET_BYTES..])));
-        let lengths = pieces.chunks(depot.senders).map(|all| all.iter().map(|piece| piece.len()).sum());
-        let mut joined = Vec::from_iter(lengths.map(Vec::with_capacity));
+        let length = |first| pieces[first..].iter().step_by(partitions.len()).map(|piece| piece.len()).sum();
+        let mut joined = Vec::from_iter((0..partitions.len()).map(length).map(Vec::with_capacity));
         let parts = pieces.iter().enumerate().flat_map(|(index, it)| {
             it.clone()
                 .step_by(STEP_BYTES)
-                .map(move |at| (index / depot.senders, at..it.end.min(at + STEP_BYTES)))
+                .map(move |at| (index % partitions.len(), at..it.end.min(at + STEP_BYTES)))
         });
         let mut parts = parts.peekable();
         while parts.peek().is_some() {
@@ -112,7 +120,8 @@ impl Session {
         retain: &[Depot],
     ) -> Result<Result<Depot>> {
         let (generation, senders) = (self.generation.layout.generation, self.generation.size());
-        let depot = Depot { generation, number: self.deposits, senders, partitions: pieces.len() };
+        let depot =
+            Depot { generation, number: self.deposits | BY_MEMBER, senders, partitions: pieces.len() };
         self.deposits += 1;
         let own_bytes = pieces.iter().map(Vec::len).sum::<usize>().next_multiple_of(PAGE_BYTES);
         let sizes = self.gather(client, call("deposit", pieces.len()), own_bytes)?;
@@ -127,8 +136,11 @@ impl Session {
         }
 
         let (table, start) = (self.find(client, tables, depot)?, start_of(self.rank));
+        tracing::trace!("found the depot");
         let (mut index, mut bytes) = (Vec::from((start as u64).to_le_bytes()), Vec::with_capacity(own_bytes));
-        for piece in pieces {
+        let mut pieces = Vec::from_iter(pieces.into_iter().enumerate());
+        pieces.sort_unstable_by_key(|&(partition, _)| depot.place(partition));
+        for (_, piece) in pieces {
             bytes.extend(piece);
             index.extend(((start + bytes.len()) as u64).to_le_bytes());
         }
@@ -140,6 +152,7 @@ impl Session {
         for step in all.chunks(STEP_BYTES / PAGE_BYTES) {
             pages::load_scattered(client, &table, step)?;
         }
+        tracing::trace!("loaded {own_bytes} bytes");
         self.barrier(client, call("deposited", ())).map(|()| Ok(depot))
     }
 

@@ -6,6 +6,7 @@
 use farline::{Client, Error, Result};
 
 use crate::Group;
+use crate::heads::Heads;
 use crate::meeting::{Session, call};
 
 /// How many members one hop can reach. Two hops serve over 8,192.
@@ -90,9 +91,9 @@ impl Group {
         mut receive: impl FnMut(&mut Client, Parcel) -> Result<()>,
     ) -> Result<()> {
         let (mut parcels, session) = (parcels.into_iter().peekable(), self.session(client)?);
-        // A window begins with an index of its pieces.
         let (_, radix) = route(session.generation.size(), session.window_bytes);
-        let window_bytes = (session.window_bytes - 8 * radix).min(self.plan().window_bytes);
+        let heads_bytes = Heads::new(radix, session.window_bytes).start(radix);
+        let window_bytes = (session.window_bytes - heads_bytes).min(self.plan().window_bytes);
         loop {
             let (mut step, mut bytes) = (Vec::new(), 0);
             while let Some(parcel) = parcels.next_if(|(_, next)| {
@@ -188,12 +189,17 @@ impl Session {
             }
             incoming.iter_mut().for_each(recycle);
             std::mem::swap(&mut incoming[0], &mut outgoing[0]);
-            let senders = (1..radix).map(|digit| ((rank + size - digit * stride % size) % size, digit - 1));
+            // With one hop, a member's piece has the same place in the mail of all.
+            outgoing.rotate_right(if hops == 1 { rank } else { 0 });
+            let senders = (1..radix).map(|digit| {
+                let sender = (rank + size - digit * stride % size) % size;
+                (sender, if hops == 1 { rank } else { digit })
+            });
             anybody_has_more = self.swap(
                 client,
                 call,
                 has_more,
-                &outgoing[1..],
+                &outgoing,
                 |_| senders.clone().collect(),
                 &mut incoming[1..],
             )?;

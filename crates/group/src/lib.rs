@@ -30,7 +30,7 @@
 //! | `plan`, `group`, `hold` | what a group is made with, a member's way through it, and its hold on a client |
 //! | `stages`, `forgetting` | committing a stage, and dropping what no stage needs any more |
 //! | `supervising` | what a program that starts its own workers needs besides |
-//! | `meeting`, `reduce`, `exchange`, `kept`, `depot` | the calls that all members make together |
+//! | `meeting`, `heads`, `reduce`, `exchange`, `kept`, `depot` | the calls that all members make together |
 //! | `ledger`, `keys`, `queue` | changes that happen once, however often their work is done |
 //! | `heart`, `watch`, `change` | the member's thread, which beats, finds losses, and opens the next generation |
 //! | `roster`, `generation`, `tables`, `ownership`, `pages` | what the store holds |
@@ -43,6 +43,7 @@ mod exchange;
 mod forgetting;
 mod generation;
 mod group;
+mod heads;
 mod heart;
 mod hold;
 mod kept;

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use farline::{Client, Error, RecordId, Result, Schema, Table, Type, Update};
+use farline::{Client, Error, RecordId, Result, Schema, Snapshot, Table, Type, Update};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub const PAGE_BYTES: usize = 1024;
+const PAGE_WORDS: usize = PAGE_BYTES / 8;
 /// A stored value begins with its length.
 const LENGTH_BYTES: usize = 8;
 /// A load that a pause cuts short is sent again, but not without end.
@@ -18,7 +19,11 @@ pub fn schema() -> Schema {
 
 /// For pages that are written in bulk. Counters need no trip for locks, and are never left to the combiner.
 pub fn unlocked_schema() -> Schema {
-    (0..PAGE_BYTES / 8).fold(Schema::new(), |schema, word| schema.counter(format!("w{word}"), Type::U64))
+    (0..PAGE_WORDS).fold(Schema::new(), |schema, word| schema.counter(word_name(word), Type::U64))
+}
+
+fn word_name(word: usize) -> String {
+    format!("w{word}")
 }
 
 pub fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
@@ -99,6 +104,44 @@ pub fn fetch(
     fetch_with(client, guard, ranges, |range, bytes| buffers[range].extend_from_slice(bytes))
 }
 
+/// The bytes of each range of whole words. If those lie in the same few words of their pages, no others are read, and neither is the guard.
+/// So the pages must never change, or `state` must be one in which the guard has been read.
+pub fn glance(
+    client: &mut Client,
+    (guard, state): (RecordId, Option<Snapshot>),
+    table: &Table,
+    ranges: &[Range<usize>],
+) -> Result<Vec<Vec<u8>>> {
+    let words = |range: &Range<usize>| range.start / 8..range.end / 8;
+    let columns = ranges.iter().flat_map(words).fold(0u128, |all, word| all | 1 << (word % PAGE_WORDS));
+    let mut all = vec![Vec::new(); ranges.len()];
+    if (1..=PAGE_WORDS / 2).contains(&(columns.count_ones() as usize)) {
+        let names = (0..PAGE_WORDS).filter(|word| columns >> word & 1 == 1).map(word_name);
+        let (fields, mut ids) = (table.select(names)?, Vec::new());
+        let mut place = |word: usize| {
+            let page = (word / PAGE_WORDS) as u64;
+            ids.extend((ids.last() != Some(&page)).then_some(page));
+            (ids.len() - 1) * fields.row_bytes()
+                + 8 * (columns % (1 << (word % PAGE_WORDS))).count_ones() as usize
+        };
+        let places = Vec::from_iter(ranges.iter().flat_map(words).map(&mut place));
+        match client.read_fields(&fields, state, ids.iter().copied()) {
+            // The guard tells why.
+            Err(Error::SnapshotTooOld | Error::NoSuchTable(_)) => {}
+            records => {
+                let (mut rows, mut places) = (Vec::new(), places.into_iter());
+                fields.append_rows(&records?, 0..ids.len(), &mut rows)?;
+                for (range, bytes) in ranges.iter().zip(&mut all) {
+                    places.by_ref().take(words(range).len()).for_each(|at| bytes.extend(&rows[at..at + 8]));
+                }
+                return Ok(all);
+            }
+        }
+    }
+    let ranges = Vec::from_iter(ranges.iter().map(|range| (table, range.clone())));
+    fetch(client, guard, &ranges, &mut all).map(|()| all)
+}
+
 /// As [`fetch`], but `take` is given the bytes in order, each time with the number of their range.
 pub fn fetch_with(
     client: &mut Client,
@@ -113,12 +156,16 @@ pub fn fetch_with(
     if pages.is_empty() {
         return Ok(());
     }
-    let ids = pages.iter().map(|&(buffer, page)| ranges[buffer].0.record(page as u64));
-    let records = client.read_set(std::iter::once(guard).chain(ids))?;
-    for (index, &(buffer, page)) in pages.iter().enumerate() {
+    // Ranges that follow each other may share a page.
+    let ids = Vec::from_iter(pages.iter().map(|&(buffer, page)| ranges[buffer].0.record(page as u64)));
+    let records =
+        client.read_set(std::iter::once(guard).chain(ids.chunk_by(RecordId::eq).map(|it| it[0])))?;
+    let indexes =
+        ids.chunk_by(RecordId::eq).zip(1..).flat_map(|(same, index)| same.iter().map(move |_| index));
+    for (&(buffer, page), index) in pages.iter().zip(indexes) {
         let within = |offset: usize| offset.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES);
         let range = &ranges[buffer].1;
-        take(buffer, &records.bytes(1 + index)[within(range.start)..within(range.end)]);
+        take(buffer, &records.bytes(index)[within(range.start)..within(range.end)]);
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 
 use std::iter::Peekable;
 use std::ops::{Range, RangeInclusive};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use farline::{Client, Completion, Error, Records, Snapshot};
@@ -384,7 +384,7 @@ pub fn visit(
     let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block { fetch, ..Block::default() }).collect();
     let mut waiting = vertices.peekable();
     let mut moves_in_flight = 0;
-    let client = &mut *crew.client;
+    let mut asked_at = vec![Instant::now(); lane_count];
     loop {
         crew.group.check()?;
         let mut in_flight = moves_in_flight + lanes.iter().map(|block| block.visits.len()).sum::<usize>();
@@ -395,33 +395,37 @@ pub fn visit(
             block.fill(&mut waiting, block_visits, most_links);
             in_flight += block.visits.len();
             block.begin(share);
-            block.request(client, level, tag)?;
+            asked_at[tag as usize] = Instant::now();
+            block.request(crew.client, level, tag)?;
             // The nodes can start on this block while the next is made.
-            client.poll(Duration::ZERO);
+            crew.client.poll(Duration::ZERO);
         }
         if in_flight == 0 {
             return Ok(());
         }
-        client.poll(Duration::from_millis(100));
-        while let Some(completion) = client.next_completion() {
+        crew.poll();
+        while let Some(completion) = crew.client.next_completion() {
             match completion {
                 Completion::Read { tag, result: Err(Error::SnapshotTooOld) }
                     if lanes[tag as usize].state.is_some() =>
                 {
                     lanes[tag as usize].state = None;
-                    lanes[tag as usize].request(client, level, tag)?;
+                    lanes[tag as usize].request(crew.client, level, tag)?;
                 }
                 Completion::Read { tag, result } => {
                     let block = &mut lanes[tag as usize];
                     let records = result?;
-                    crew.reads += records.len() as u64;
+                    crew.count_read(
+                        records.len(),
+                        std::mem::replace(&mut asked_at[tag as usize], Instant::now()),
+                    );
                     block.absorb(level, &records);
                     block.state = (block.has_marks && level.has_heavy_vertices).then(|| records.snapshot());
                     if block.is_whole() {
                         block.visit_all(&mut visitor);
                     }
-                    block.request(client, level, tag)?;
-                    moves_in_flight += level.submit(client, &mut block.moves)?;
+                    block.request(crew.client, level, tag)?;
+                    moves_in_flight += level.submit(crew.client, &mut block.moves)?;
                 }
                 Completion::Update { result, .. } => {
                     let _unconditional = result?;

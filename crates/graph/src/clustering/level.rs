@@ -7,7 +7,6 @@
 //! was not as its owner had read it would show in the totals.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use farline::{Client, Completion, Field, Fields, Records, Schema, Table, Type, Updates};
@@ -135,9 +134,10 @@ impl Level {
         Self::new(crew.table(&name, &schema(), shape.vertices.into())?)
     }
 
-    /// All workers call this together. The table may be left from an earlier try, with any contents.
-    pub fn create(crew: &mut Crew, role: Role, depth: usize, shape: Shape) -> Result<Self> {
-        Self::new(crew.create_table(&table_name(role, depth, shape), &schema(), shape.vertices.into())?)
+    /// Has the first worker create the table, and tells it why if there is no room. The table may be left from an earlier
+    /// try, with any contents. The others can open it after the next meeting.
+    pub fn found(crew: &mut Crew, role: Role, depth: usize, shape: Shape) -> Result<Option<String>> {
+        crew.found_table(&table_name(role, depth, shape), &schema(), shape.vertices.into())
     }
 
     /// Why the cluster cannot hold a level of so many vertices, if it cannot. One worker asks for all.
@@ -244,7 +244,7 @@ impl Level {
             }
             let mut open = self.submit(crew.client, &mut moves)?;
             while open > 0 {
-                crew.client.poll(Duration::from_millis(100));
+                crew.poll();
                 while let Some(Completion::Update { result, .. }) = crew.client.next_completion() {
                     let _unconditional = result?;
                     open -= 1;
@@ -266,7 +266,7 @@ impl Level {
                 crew.client.submit_read_fields(first as u64, &fields, None, chunk)?;
                 open += 1;
             }
-            crew.client.poll(Duration::from_millis(100));
+            crew.poll();
             while let Some(Completion::Read { tag: first, result }) = crew.client.next_completion() {
                 self.fill(&mut entries[first as usize..], &result?, fetch);
                 open -= 1;

@@ -19,11 +19,15 @@ const GAIN_MIN: f64 = 3e-4;
 const SWEEP_YIELD_MIN: f64 = 3e-3;
 /// The trips and the meeting of even the shortest sweep cost as much as to follow this share of the level's links.
 const SWEEP_COST_MIN: f64 = 0.5;
+/// Above level 0 each sweep follows nearly all links, and gains fall fast. None is made that promises less than this share of its due.
+const PROMISE_MIN: f64 = 0.25;
 /// A smaller graph takes seconds at most, and has few near ties.
 const LARGE_GRAPH_EDGES: u64 = 1 << 23;
 const SWEEPS_MAX: usize = 32;
 /// When several workers share a level, each has one in this many of its vertices in flight.
 const STEPS_PER_SWEEP: usize = 8;
+/// In a large graph fewer of those move after a level's first sweep, and each step costs several trips.
+const LATER_STEPS_PER_SWEEP: usize = 4;
 /// In the sweeps before this one nearly every vertex moves again, and rightly.
 const FIRST_GUARDED_SWEEP: usize = 3;
 /// A level that starts from the labels above may have nothing left to gain, so its first sweep
@@ -149,6 +153,8 @@ pub struct Mover {
     own: Sweeps,
     /// What all have done in the earlier ones.
     pub all: Sweeps,
+    /// That of the last, or zero if this generation has made none.
+    last_gain: f64,
 }
 
 impl Mover {
@@ -157,12 +163,24 @@ impl Mover {
         let (shape, (own, all)) = (share.owners.shape, Default::default());
         let (memos, salt) = (vec![Vec::new(); shape.partitions()], random.u64(..) | 1);
         let calls_per_weight = 2.0 * pace.graph_edges as f64 / share.scale.graph_degree.max(1.0);
-        Self { memos, start, pace, calls_per_weight, calls: Calls::new(shape), random, salt, own, all }
+        Self {
+            memos,
+            start,
+            pace,
+            calls_per_weight,
+            calls: Calls::new(shape),
+            random,
+            salt,
+            own,
+            all,
+            last_gain: 0.0,
+        }
     }
 
     /// After a change of the group, has every worker go on from where the furthest had come.
     pub fn rejoin(&mut self, crew: &mut Crew) -> Result<()> {
         self.all = crew.reduce(self.all, |one, other| if other.count > one.count { other } else { one })?;
+        self.last_gain = 0.0;
         Ok(())
     }
 
@@ -230,11 +248,16 @@ impl Mover {
             }
         }
         drop(awake);
+        let last_gain = self.last_gain;
         let Sweeps { gain, links, .. } = self.end_sweep(crew, share)?;
         let least = SWEEP_COST_MIN * pace.level_cost() * visited_share;
         let cost =
             if pace.is_large_graph() { least.max(links as f64 / (2 * pace.graph_edges) as f64) } else { 0.0 };
-        Ok(gain < (pace.trifle() * visited_share).max(SWEEP_YIELD_MIN * cost) || self.all.count >= SWEEPS_MAX)
+        let due = (pace.trifle() * visited_share).max(SWEEP_YIELD_MIN * cost);
+        let is_fading = pace.is_large_graph()
+            && self.start == Start::Alone
+            && gain * gain < PROMISE_MIN * due * last_gain;
+        Ok(gain < due || is_fading || self.all.count >= SWEEPS_MAX)
     }
 
     fn are_alone(&self) -> bool {
@@ -249,7 +272,12 @@ impl Mover {
     }
 
     fn at_once(&self, share: &Share) -> AtOnce {
-        let most = share.row_count().div_ceil(if share.owners.count == 1 { 1 } else { STEPS_PER_SWEEP });
+        let steps = match self.pace.is_large_graph() && self.all.count > 0 {
+            _ if share.owners.count == 1 => 1,
+            true => LATER_STEPS_PER_SWEEP,
+            false => STEPS_PER_SWEEP,
+        };
+        let most = share.row_count().div_ceil(steps);
         if self.pace.is_in_turn(share) { AtOnce::InTurn(most) } else { AtOnce::Overlapping(most) }
     }
 
@@ -350,6 +378,7 @@ impl Mover {
         }
         self.own = Sweeps::default();
         self.all += sweep;
+        self.last_gain = sweep.gain;
         let Sweeps { links, moves, gain, .. } = sweep;
         crew.lap(format_args!("sweep {} ({links} links, {moves} moves, {gain:.5} gained)", self.all.count));
         Ok(sweep)

@@ -3,6 +3,7 @@
 //! Each ends in a meeting, and is still safe to do again until the first meeting of the next, with which it may be committed.
 
 use anyhow::Result;
+use foldhash::HashMap;
 
 use super::atlas::Atlas;
 use super::dealing::Packing;
@@ -38,6 +39,8 @@ const REFINEMENT_MIN_ONE_IN: u32 = 20;
 pub struct Memory {
     pub ladder: Ladder,
     pub loans: Loans,
+    /// By depth, the highest degree, if all workers of this generation know it.
+    highest: HashMap<usize, u64>,
     /// With the number of its stage.
     mover: Option<(u64, Mover)>,
 }
@@ -70,9 +73,17 @@ pub struct Step<'a, 'b> {
 
 impl Step<'_, '_> {
     pub fn take(mut self) -> Result<Stage> {
+        if self.is_resumed {
+            self.memory.highest.clear();
+        }
+        // The table is made while the other workers fetch their rows.
+        let (depth, shape, mut lack) = (self.depth(), self.shape(), None);
+        if let Stage::Begin { .. } = self.state.stage {
+            lack = Level::found(self.crew, Role::Communities, depth, shape)?;
+        }
         self.take_shares()?;
         match self.state.stage {
-            Stage::Begin { is_top } => self.begin(is_top),
+            Stage::Begin { is_top } => self.begin(is_top, lack),
             Stage::Settle { is_inherited } => self.settle(is_inherited),
             Stage::Contract { gain } => self.contract(gain),
             Stage::Inherit { above } => {
@@ -89,7 +100,7 @@ impl Step<'_, '_> {
 
     /// Relieves the parts that have been slow, and leaves this worker with the rows of its partitions.
     fn take_shares(&mut self) -> Result<()> {
-        if let Some(text) = self.memory.loans.review(self.crew, self.state.graph.edges)? {
+        if let Some(text) = self.memory.loans.review(self.crew, self.state.graph.edges) {
             self.say(text)?;
         }
         self.memory.ladder.mend(self.crew, self.state, self.scale)
@@ -131,8 +142,11 @@ impl Step<'_, '_> {
         (self.tell)(self.crew, self.state, News::Milestone(text))
     }
 
-    fn begin(&mut self, is_top: bool) -> Result<Stage> {
-        let depth = self.depth();
+    fn begin(&mut self, is_top: bool, lack: Option<String>) -> Result<Stage> {
+        let (depth, share) = (self.depth(), self.memory.ladder.top());
+        let alone = if depth == 0 && !self.is_earlier_level() { share.modularity_alone() } else { 0.0 };
+        let all = self.crew.gather_unless(lack, (alone, share.highest_degree()))?;
+        self.memory.highest.insert(depth, all.iter().map(|it| it.1).max().unwrap_or(0));
         // A level whose moves have been undone has no blanks left.
         let enters =
             depth == 0 && self.state.caution == 0 && !self.is_earlier_level() && self.pace().is_large_graph();
@@ -142,8 +156,8 @@ impl Step<'_, '_> {
             self.memory.loans.doubt();
         }
         let share = self.memory.ladder.top();
-        let level = Level::create(self.crew, Role::Communities, depth, self.shape())?;
-        self.crew.lap("making the table");
+        let level = Level::open(self.crew, Role::Communities, depth, self.shape())?;
+        self.crew.lap("opening the table");
         if depth > 0 && self.method == Method::Leiden {
             let labels = self.communities_below()?;
             level.relabel(self.crew, self.memory.ladder.top(), &labels)?;
@@ -153,13 +167,13 @@ impl Step<'_, '_> {
         } else if !enters {
             level.separate(self.crew, share)?;
         }
-        if self.is_earlier_level() {
+        if !enters {
             self.crew.barrier()?;
+        }
+        if self.is_earlier_level() {
             self.state.levels[0].modularity = self.measure(&level)?;
         } else if depth == 0 {
-            self.state.levels[0].modularity = self.crew.sum(self.memory.ladder.top().modularity_alone())?;
-        } else {
-            self.crew.barrier()?;
+            self.state.levels[0].modularity = all.iter().map(|it| it.0).sum();
         }
         let Outline { shape, edges, modularity, .. } = self.state.levels[depth];
         self.state.summary.modularity = modularity;
@@ -203,16 +217,20 @@ impl Step<'_, '_> {
     fn settle(&mut self, is_inherited: bool) -> Result<Stage> {
         let (mut level, pace, depth) = (self.level()?, self.pace(), self.depth());
         level.keeps_groups = is_inherited;
-        if pace.is_large_graph() {
-            let highest = self.crew.reduce(self.memory.ladder.top().highest_degree(), u64::max)?;
-            level.has_heavy_vertices = self.scale.pull(highest) > HEAVY_PULL_MIN;
-        }
         let start = match (is_inherited, depth) {
             (true, _) => Start::Inherited,
             (false, _) if self.is_earlier_level() => Start::Earlier,
             (false, 0) if pace.is_large_graph() => Start::LargeGraph,
             (false, _) => Start::Alone,
         };
+        if pace.is_large_graph() {
+            let highest = match self.memory.highest.get(&depth) {
+                Some(&highest) if start != Start::LargeGraph => highest,
+                // Once a vertex may take the blank label, entering cannot be done again. This meeting commits its end.
+                _ => self.crew.reduce(self.memory.ladder.top().highest_degree(), u64::max)?,
+            };
+            level.has_heavy_vertices = self.scale.pull(highest) > HEAVY_PULL_MIN;
+        }
         let Memory { ladder, mover: kept, .. } = &mut *self.memory;
         kept.take_if(|(number, _)| *number != self.number);
         let (_, mover) = kept.get_or_insert_with(|| (self.number, Mover::new(ladder.top(), pace, start)));
@@ -335,7 +353,9 @@ impl Step<'_, '_> {
             return Ok(None);
         }
         let (share, shape, pace) = (self.memory.ladder.top(), self.shape(), self.pace());
-        let table = Level::create(self.crew, Role::Cells, self.depth(), shape)?;
+        let lack = Level::found(self.crew, Role::Cells, self.depth(), shape)?;
+        self.crew.gather_unless(lack, ())?;
+        let table = Level::open(self.crew, Role::Cells, self.depth(), shape)?;
         refining::refine(self.crew, &table, share, &audited.entries, pace)?;
         self.crew.lap("refining");
         let cells = table.audit(self.crew, share, Fetch::LABELS_AND_TOTALS)?;
