@@ -91,6 +91,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [changed-fault-tests.md](changed-fault-tests.md): are the fault tests as strict as they were?
 - [coming-back.md](coming-back.md): coming back from the redo logs.
 - [fewer-meetings.md](fewer-meetings.md): the job with fewer meetings, sweeps and reads.
+- [cheaper-meetings.md](cheaper-meetings.md): mail that takes one trip, and a job with less to wait for.
 - [loading.md](loading.md): loading a large table, and the writers' shares.
 - [local-links.md](local-links.md): reaching the relay through shared memory.
 - [looking-ahead.md](looking-ahead.md): taking the arbiter's work out of the cut.

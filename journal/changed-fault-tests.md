@@ -56,3 +56,8 @@ were written. Their checks are the same, but they say nothing of today's default
 The likely cause, which has not been proved, is that a pushed acknowledgement can carry all of a writer's outcomes before it stops.
 
 It now has 160 writers, of which 120 must notice as before. An outside reader found that looser on evictions, so the cluster's own count must also reach 152.
+
+## Labels that are replaced before the last step
+
+`they_are_split_too_by_workers_that_are_too_many_to_pass_all_labels_round` rewrites a run's table while the first worker of each part is held. The second workers had stood still only because each stage began with a meeting,
+which [has gone](cheaper-meetings.md). So its three parts of two workers are now six parts of one, which are all held. The graph, the number of workers and the checks are as they were.

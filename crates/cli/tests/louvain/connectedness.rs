@@ -97,7 +97,7 @@ fn a_great_hub_ends_with_its_leaves() {
 }
 
 /// Holds each part at its first report in a stage of this name.
-fn lead_all_to(parts: &mut [Stepped; 3], stage: &str) -> [Held; 3] {
+fn lead_all_to<const N: usize>(parts: &mut [Stepped; N], stage: &str) -> [Held; N] {
     let is_there = |held: &Held| matches!(&held.report, Report::Progress(_, it) if it.stage == stage);
     std::thread::scope(|scope| {
         let lead =
@@ -108,23 +108,24 @@ fn lead_all_to(parts: &mut [Stepped; 3], stage: &str) -> [Held; 3] {
 
 #[test]
 fn communities_of_any_size_that_have_fallen_into_many_pieces_are_split() {
-    split_pieces(1);
+    split_pieces::<3>();
 }
 
 #[test]
 fn they_are_split_too_by_workers_that_are_too_many_to_pass_all_labels_round() {
-    split_pieces(2);
+    split_pieces::<6>();
 }
 
 /// The labels are replaced just before the last step. Two of the communities are too large for one worker.
-fn split_pieces(workers: usize) {
+/// Only a part's first worker can be held, so each has one.
+fn split_pieces<const PARTS: usize>() {
     let (scene, graph) = (Scene::new(), hubs_and_leaves(|edge| [" 0", " 1", " 2", " 1"][edge % 4]));
-    let mut parts = [0, 1, 2].map(|part| {
-        let share = String::from_iter(graph.split_inclusive('\n').skip(part).step_by(3));
+    let mut parts = std::array::from_fn::<_, PARTS, _>(|part| {
+        let share = String::from_iter(graph.split_inclusive('\n').skip(part).step_by(PARTS));
         scene.write(&format!("share{part}"), &share);
         scene.start_stepped(&format!(
-            "louvain share{part} --no-header --columns 1,2,3 --workers {workers} --json --out out{part} \
-             --run test --parts 3 --part {part}"
+            "louvain share{part} --no-header --columns 1,2,3 --workers 1 --json --out out{part} \
+             --run test --parts {PARTS} --part {part}"
         ))
     });
     let held = lead_all_to(&mut parts, "moving");
@@ -145,9 +146,9 @@ fn split_pieces(workers: usize) {
     assert_eq!(client.update(update).unwrap(), Outcome::Committed);
     drop(held);
 
-    let [summary, ..] = parts.map(Stepped::set_free).map(succeed);
+    let summaries = parts.map(Stepped::set_free).map(succeed);
     let (summary, output) =
-        (serde_json::from_str::<Value>(&summary).unwrap(), scene.read_by_manifest("out0"));
+        (serde_json::from_str::<Value>(&summaries[0]).unwrap(), scene.read_by_manifest("out0"));
     assert_modularity(&graph, &output, summary["modularity"].as_f64().unwrap());
     assert_connected(&graph, &output);
 }
