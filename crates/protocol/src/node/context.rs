@@ -43,6 +43,7 @@ pub mod purpose {
     pub const CONFIRMATION: u8 = 14;
     pub const CLOCK: u8 = 15;
     pub const LOOKUP: u8 = 20;
+    pub const STOCK: u8 = 21;
     pub const FETCH: u8 = 22;
     pub const BUNDLE: u8 = 24;
     pub const SPREAD: u8 = 26;

@@ -438,6 +438,7 @@ impl Node {
             Request::Listen(listener) => return Ok(replica.listen(shared, rpc, listener)),
             Request::Closed(map, cut) => replica.learn_closed(map, cut),
             Request::Copies(question) => replica.give_copies(&question),
+            Request::Stock(question) => replica.take_stock(question),
             Request::Preview(cut) => replica.preview(cut),
             Request::AddressSpace(bytes) => replica.try_address_space(shared, bytes),
             Request::FetchImages(question) => return Ok(replica.fetch_images(shared.now, rpc, question)),

@@ -24,6 +24,7 @@ use crate::wire::log::{Image, LogRequest, LogResponse};
 use crate::wire::passing::Call;
 use crate::wire::remnants::{BatchName, Changes, Remnants};
 use crate::wire::snapshot::Snapshot;
+use crate::wire::stocktaking::{Stock, StockQuestion};
 use crate::wire::tail::{TailRequest, TailResponse};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -220,6 +221,8 @@ pub enum Request {
     Listen(Listener),
     /// From the sequencer of this cluster and epoch, if no further cut is about to say so: this one has closed.
     Closed((u64, Epoch), CutNumber),
+    /// From the arbiter to a serving replica: the values of a bounded field in some rows.
+    Stock(StockQuestion),
 }
 
 impl From<Call> for Request {
@@ -467,6 +470,8 @@ pub enum Response {
     Attendance(Box<Attendance>),
     /// See [`Request::Recover`]. There is none unless some node has found that no map can open.
     Prospect(Option<Prospect>),
+    /// See [`Request::Stock`].
+    Stock(Stock),
 }
 
 impl Response {

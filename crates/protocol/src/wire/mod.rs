@@ -15,6 +15,7 @@ pub mod remnants;
 pub(crate) mod scope;
 pub mod snapshot;
 pub mod steward;
+pub mod stocktaking;
 pub mod tail;
 pub mod version;
 

@@ -2,14 +2,15 @@
 //!
 //! B1: it hears each batch's petition as the batch goes in a cut, and so sees every change to them in the order in which
 //! the replicas will apply it. `values` has what that comes to. A new sequencer starts with none (B8), and a batch that
-//! needs one waits while `lookups` reads it. A *blind* batch, which neither tests nor fetches, needs none. So a load
-//! costs no memory here.
+//! needs one waits while `lookups` reads it. Where many are needed, `stocktaking` gets the rest in bulk. A *blind* batch, which
+//! neither tests nor fetches, needs none. So a load costs no memory here.
 //!
 //! Nearly all its work is done ahead of the cut, in small steps: a `case` is parsed, and has its values found or read.
 //! The search for them changes nothing, so other threads can make it.
 
 mod case;
 mod lookups;
+mod stocktaking;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -22,12 +23,14 @@ use crate::model::ids::{CutNumber, TableId};
 use crate::model::metadata::Metadata;
 use crate::model::table::Place;
 use crate::model::update::{Outcome, Span, Step, bounds};
-use crate::node::context::{Role, Shared};
+use crate::node::context::{Role, Shared, purpose};
+use crate::wire::message::{self, Response};
 use crate::wire::tags::Label;
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Outbox};
 use lookups::{Lookup, Lookups};
 use std::collections::VecDeque;
+use stocktaking::Stocktaking;
 use values::{Cell, Found, KEY_BITS, Values};
 
 /// A counter's key has the number of its field above that of its line.
@@ -50,6 +53,7 @@ pub struct Arbiter {
     values: Values,
     values_max: usize,
     lookups: Lookups,
+    stocktaking: Stocktaking,
     /// The values that have been found lacking, and have no entry yet. Some may come twice.
     wanted: VecDeque<Lookup>,
     /// How many have left that queue.
@@ -57,7 +61,7 @@ pub struct Arbiter {
     is_behind: bool,
     /// How often it has forgotten all.
     generation: u32,
-    /// The last cut that may have changed a value that is not here: one with a blind batch, or in which all were forgotten.
+    /// The last cut that may have changed a value that is not here: one with a blind batch that did, or in which all were forgotten.
     last_blind: CutNumber,
     /// The fields that have been named, which are numbered from 1.
     fields: Vec<(TableId, Span)>,
@@ -72,6 +76,7 @@ impl Arbiter {
             values: Values::new(values_max),
             values_max,
             lookups: Lookups::default(),
+            stocktaking: Stocktaking::default(),
             wanted: VecDeque::new(),
             wanted_earlier: 0,
             is_behind: false,
@@ -86,6 +91,7 @@ impl Arbiter {
     /// For a later epoch, in which no answer to its requests counts.
     pub fn ask_afresh(&mut self) {
         self.lookups.give_all_up();
+        self.stocktaking.ask_afresh();
     }
 
     /// Says that every decision so far is in the cut that is `drafted`, or in an earlier one.
@@ -107,15 +113,19 @@ impl Arbiter {
         shared: &mut Shared,
         role: &Role,
         outbox: &mut Outbox,
+        metadata: &Metadata,
         settled: Option<CutNumber>,
     ) {
         // Those that it has kept waiting must be looked at again, even if its last step asks for nothing.
         let was_behind = self.is_behind;
-        self.await_some();
+        self.await_some(metadata);
         shared.wake = if was_behind || self.is_behind { shared.now } else { shared.wake };
         // All that one cut lacks takes one request to each member.
         if !self.is_behind {
-            self.lookups.drive(shared, role, outbox, settled);
+            self.lookups.drive(shared, role, outbox, &mut self.values, settled);
+        }
+        if settled.is_some_and(|settled| settled >= self.last_blind) && !self.values.has_been_full {
+            self.stocktaking.drive(shared, role, outbox);
         }
     }
 
@@ -124,24 +134,35 @@ impl Arbiter {
         self.is_behind
     }
 
-    fn await_some(&mut self) {
+    fn await_some(&mut self, metadata: &Metadata) {
         for index in 0..ENTRIES_PER_STEP {
             self.values.prefetch_if_due(index, self.wanted.iter().map(|it| it.key));
             let Some(lookup) = self.wanted.pop_front() else { break };
             self.wanted_earlier += 1;
             if self.values.find(lookup.key) == Found::Nothing {
-                self.values.await_value(lookup.key);
-                self.lookups.held.push_back((self.last_blind, lookup));
+                let entry = metadata.tables.get(&lookup.place.table).filter(|_| !self.values.has_been_full);
+                let is_zero = entry.is_some_and(|entry| self.stocktaking.vouches_for(entry.shape, &lookup));
+                let ticket = self.values.await_value(lookup.key);
+                if is_zero {
+                    self.values.learn(lookup.key, ticket, 0);
+                } else {
+                    self.lookups.held.push_back((self.last_blind, Lookup { ticket, ..lookup }));
+                }
             }
         }
         self.is_behind = !self.wanted.is_empty();
     }
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
+        if label.purpose == purpose::STOCK {
+            let stock =
+                if let Some(Ok(Response::Stock(it))) = words.map(message::decode) { Some(it) } else { None };
+            return self.stocktaking.on_response(&mut self.values, label.serial, stock);
+        }
         let answered = self.lookups.take_answered(shared.now, label, words.is_some());
         for (index, (lookup, &word)) in answered.iter().zip(words.unwrap_or_default()).enumerate() {
             self.values.prefetch_if_due(index, answered[index..].iter().map(|it| it.key));
-            self.values.learn(lookup.key, lookup.span.get_in(word));
+            self.values.learn(lookup.key, lookup.ticket, lookup.span.get_in(word));
         }
     }
 
@@ -227,8 +248,8 @@ impl Arbiter {
     /// Decides the updates of a batch that goes in this `cut`, or else none of them.
     pub fn hear(&mut self, metadata: &Metadata, case: &mut Case, cut: CutNumber) -> Result<Heard, Obstacle> {
         self.prepare(metadata, case)?;
-        if case.petition.is_blind() && Rule::B4.holds() {
-            self.last_blind = cut;
+        if case.petition.is_blind() && case.cells.contains(&Cell::default()) && Rule::B4.holds() {
+            (self.last_blind, self.stocktaking) = (cut, Stocktaking::default());
         }
         Ok(case.hear(&mut self.values.numbers))
     }
@@ -310,7 +331,7 @@ impl Arbiter {
                     let place = place_at(metadata, table, key % (1 << LINE_BITS) * LINE_BYTES);
                     let place =
                         place.filter(|it| span.lies_within(it.record_words())).ok_or(Obstacle::Malformed)?;
-                    self.wanted.push_back(Lookup { key, place, span, tries: 0 });
+                    self.wanted.push_back(Lookup { key, place, span, ticket: 0, tries: 0 });
                 }
             }
             (lacking[left], left) = ((position, key), left + 1);

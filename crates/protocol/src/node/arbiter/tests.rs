@@ -50,7 +50,11 @@ fn moves(random: &mut fastrand::Rng, count: usize) -> Case {
 }
 
 fn answer_lookups(arbiter: &mut Arbiter, value: u64) {
-    arbiter.lookups.held.drain(..).for_each(|(_, lookup)| arbiter.values.learn(lookup.key, value));
+    arbiter
+        .lookups
+        .held
+        .drain(..)
+        .for_each(|(_, lookup)| arbiter.values.learn(lookup.key, lookup.ticket, value));
 }
 
 #[test]
@@ -66,7 +70,7 @@ fn a_load_waits_for_no_value_but_a_test_after_it_waits_until_it_has_settled() {
     let mut test = petition([[(7, BELOW, 5)]]);
     arbiter.hear(&metadata, &mut load(5), CutNumber(3)).unwrap();
     assert_eq!(arbiter.hear(&metadata, &mut test, CutNumber(4)).unwrap_err(), Obstacle::Waits);
-    arbiter.await_some();
+    arbiter.await_some(&metadata);
     assert_eq!(Vec::from_iter(arbiter.lookups.held.iter().map(|it| it.0)), [CutNumber(3)]);
     assert_eq!(arbiter.hear(&metadata, &mut load(4), CutNumber(4)).unwrap_err(), Obstacle::Waits);
     answer_lookups(&mut arbiter, 5);
@@ -80,13 +84,13 @@ fn a_value_that_a_drop_has_made_it_forget_is_not_read_until_the_drop_has_settled
     let (mut arbiter, metadata) = (Arbiter::new(100), metadata());
     let raise = || petition([[(7, BELOW, 5), (7, ADD, 1)]]);
     assert_eq!(arbiter.prepare(&metadata, &mut raise()), Err(Obstacle::Waits));
-    arbiter.await_some();
+    arbiter.await_some(&metadata);
     answer_lookups(&mut arbiter, 4);
     assert_eq!(arbiter.hear(&metadata, &mut raise(), CutNumber(3)).unwrap().refused, 0);
     arbiter.name_field(TableId(17), Span::new(0, 8));
     arbiter.forget_table(TableId(17), CutNumber(4));
     assert_eq!(arbiter.prepare(&metadata, &mut raise()), Err(Obstacle::Waits));
-    arbiter.await_some();
+    arbiter.await_some(&metadata);
     assert_eq!(Vec::from_iter(arbiter.lookups.held.iter().map(|it| it.0)), [CutNumber(4)]);
 }
 
@@ -96,7 +100,7 @@ fn many_new_counters_are_asked_for_in_steps_and_each_only_once() {
     let mut tests = petition((0..2 * count).map(|id| [((id % count) as u64, BELOW, 5)]));
     assert_eq!(arbiter.prepare(&metadata, &mut tests), Err(Obstacle::Waits));
     let steps = [(); 6].map(|()| {
-        arbiter.await_some();
+        arbiter.await_some(&metadata);
         (arbiter.lookups.held.len() / ENTRIES_PER_STEP, arbiter.is_behind())
     });
     assert_eq!(steps, [(1, true), (2, true), (3, true), (3, true), (3, true), (3, false)]);
@@ -116,7 +120,7 @@ fn a_damaged_petition_ends_no_node_and_has_nothing_read_outside_its_table() {
         }
         let Some(mut petition) = Petition::from_words(&words).map(Case::new) else { continue };
         _ = arbiter.prepare(&metadata, &mut petition);
-        arbiter.await_some();
+        arbiter.await_some(&metadata);
         assert!(arbiter.lookups.held.iter().all(|(_, it)| shape().has(it.place) && it.span.word() < 12));
         answer_lookups(&mut arbiter, 1);
         heard += usize::from(arbiter.hear(&metadata, &mut petition, CutNumber(1)).is_ok());
@@ -148,7 +152,7 @@ fn changes_with_no_bound_keep_their_order_and_their_side_of_each_bound() {
         [(7, BELOW, 5), (8, ADD, 1)],
     ]);
     _ = arbiter.prepare(&metadata, &mut case);
-    arbiter.await_some();
+    arbiter.await_some(&metadata);
     assert!(arbiter.still_lacks(&mut case));
     answer_lookups(&mut arbiter, 0);
     assert!(!arbiter.still_lacks(&mut case));
@@ -161,7 +165,7 @@ fn a_petition_that_was_prepared_long_ago_finds_its_cells_again() {
     let (mut arbiter, metadata) = (Arbiter::new(8), metadata());
     let learn = |arbiter: &mut Arbiter, case: &mut Case, value| {
         assert_eq!(arbiter.prepare(&metadata, case), Err(Obstacle::Waits));
-        arbiter.await_some();
+        arbiter.await_some(&metadata);
         answer_lookups(arbiter, value);
         assert_eq!(arbiter.prepare(&metadata, case), Ok(()));
     };
@@ -182,14 +186,14 @@ fn a_petition_that_was_prepared_long_ago_finds_its_cells_again() {
 fn a_counter_that_is_only_ever_found_ahead_is_not_forgotten() {
     let (mut arbiter, metadata) = (Arbiter::new(8), metadata());
     _ = arbiter.prepare(&metadata, &mut petition([[(0, BELOW, 5)]]));
-    arbiter.await_some();
+    arbiter.await_some(&metadata);
     answer_lookups(&mut arbiter, 4);
     for cut in 1..100 {
         arbiter.note_progress(CutNumber(cut), CutNumber(cut - 1));
         let mut case = petition([[(0, BELOW, 5), (cut, ADD, 1)]]);
         arbiter.search_ahead(&mut case);
         arbiter.ask_ahead(&metadata, &mut case);
-        arbiter.await_some();
+        arbiter.await_some(&metadata);
         assert_eq!(arbiter.lookups.held.len(), 1);
         answer_lookups(&mut arbiter, 4);
         assert_eq!(arbiter.hear(&metadata, &mut case, CutNumber(cut)).unwrap().refused, 0);
@@ -202,7 +206,7 @@ fn a_blind_change_that_was_prepared_reaches_a_value_that_has_come_since() {
     let (mut blind, mut test) = (petition([[(7, ADD, 1)]]), petition([[(7, BELOW, 5)]]));
     assert_eq!(arbiter.prepare(&metadata, &mut blind), Ok(()));
     _ = arbiter.prepare(&metadata, &mut test);
-    arbiter.await_some();
+    arbiter.await_some(&metadata);
     answer_lookups(&mut arbiter, 4);
     arbiter.hear(&metadata, &mut blind, CutNumber(1)).unwrap();
     assert_eq!(arbiter.hear(&metadata, &mut test, CutNumber(1)).unwrap().refused, 1);

@@ -47,6 +47,7 @@ impl Cell {
 struct Entry {
     /// With the flags above it.
     flagged_key: u64,
+    /// While the value is awaited, this holds its ticket.
     cell: Cell,
 }
 
@@ -139,6 +140,9 @@ impl Clock {
     }
 }
 
+/// Tells one wait for a value from a later one, after that value has come, changed and been forgotten.
+pub type Ticket = u32;
+
 /// What is known of one counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {
@@ -157,6 +161,9 @@ pub struct Values {
     pub numbers: Scattered<u64>,
     pub cell_count: usize,
     vacant: Vec<Cell>,
+    last_ticket: Ticket,
+    /// Until then it has forgotten nothing.
+    pub has_been_full: bool,
     pub clock: Clock,
 }
 
@@ -172,6 +179,8 @@ impl Values {
             numbers: Scattered::zeroed(1),
             cell_count: 1,
             vacant: Vec::new(),
+            last_ticket: 0,
+            has_been_full: false,
             clock: Clock { cell_lifetime: CELL_LIFETIME_CUTS.min(most as u64 / 4), ..Clock::default() },
         }
     }
@@ -251,12 +260,36 @@ impl Values {
     }
 
     /// Notes that the value is being read, of a counter of which nothing was found.
-    pub fn await_value(&mut self, key: u64) {
+    pub fn await_value(&mut self, key: u64) -> Ticket {
+        self.last_ticket = self.last_ticket.wrapping_add(1);
+        let entry = Entry { flagged_key: key, cell: Cell(self.last_ticket) };
+        self.segment_with_room(key).insert(entry);
+        self.last_ticket
+    }
+
+    /// Takes a value that was right when the counter had no entry, unless it has one or may have had one since.
+    pub fn offer(&mut self, key: u64, value: u64) {
+        if self.has_been_full || self.entry(key).flagged_key != 0 {
+            return;
+        }
+        // A sweep that this causes cannot concern its own counter.
+        let ticket = self.await_value(key);
+        self.learn(key, ticket, value);
+    }
+
+    #[inline]
+    pub fn is_awaited(&mut self, key: u64, ticket: Ticket) -> bool {
+        let Entry { flagged_key, cell } = *self.entry(key);
+        flagged_key & !IS_USED == key && cell == Cell(ticket)
+    }
+
+    #[inline]
+    fn segment_with_room(&mut self, key: u64) -> &mut Segment {
         if self.segments[self.segment_of(hash(key))].room == 0 {
             self.rebuild(self.segment_of(hash(key)));
         }
         let index = self.segment_of(hash(key));
-        self.segments[index].insert(Entry { flagged_key: key, cell: Cell::default() });
+        &mut self.segments[index]
     }
 
     /// With how many entries a segment splits, or if it cannot, begins to forget. They differ, so that not all do so in the same cut.
@@ -273,6 +306,7 @@ impl Values {
         let (mut range, clock) = (range.clone(), self.clock);
         let mut kept = Vec::from_iter(entries.iter().copied().filter(|entry| entry.key() != 0));
         let is_full = kept.len() >= self.most_in(&range);
+        self.has_been_full |= is_full && range.len() == 1 && Rule::B4.holds();
         if is_full && range.len() > 1 {
             let upper = range.start.midpoint(range.end)..range.end;
             range.end = upper.start;
@@ -306,13 +340,13 @@ impl Values {
         Cell(u32::try_from(count).expect("it forgets long before its cells run out"))
     }
 
-    /// Takes a value that is awaited.
-    pub fn learn(&mut self, key: u64, value: u64) {
-        let cell = self.vacant.pop().unwrap_or_else(|| self.new_cell());
-        self.numbers[cell.index()] = value;
-        let entry = self.entry(key);
-        assert_eq!(entry.flagged_key & !IS_USED, key, "a value is read only while it is awaited");
-        *entry = Entry { flagged_key: key | IS_KNOWN | IS_USED, cell };
+    /// Takes a value, if it is still awaited under this ticket. Nothing changes it meanwhile, so any answer will do.
+    pub fn learn(&mut self, key: u64, ticket: Ticket, value: u64) {
+        if self.is_awaited(key, ticket) {
+            let cell = self.vacant.pop().unwrap_or_else(|| self.new_cell());
+            self.numbers[cell.index()] = value;
+            *self.entry(key) = Entry { flagged_key: key | IS_KNOWN | IS_USED, cell };
+        }
     }
 }
 
@@ -324,8 +358,8 @@ mod tests {
     fn a_search_finds_every_value_after_the_segments_have_split_and_the_cells_have_grown() {
         let (mut values, keys) = (Values::new(5 * SEGMENT_ENTRIES), 1..=4 * SEGMENT_ENTRIES as u64);
         for key in keys.clone() {
-            values.await_value(key);
-            values.learn(key, !key);
+            let ticket = values.await_value(key);
+            values.learn(key, ticket, !key);
         }
         assert_eq!(values.segments.len(), 5);
         let (mut cells, mut lacking) = (Vec::new(), Vec::new());
@@ -343,8 +377,8 @@ mod tests {
             values.clock.advance(CutNumber(cut), CutNumber(cut - 4));
             for key in (1..=PER_CUT).map(|it| (cut - 4) * PER_CUT + it) {
                 assert!(matches!(values.find(key), Found::Nothing));
-                values.await_value(key);
-                values.learn(key, !key);
+                let ticket = values.await_value(key);
+                values.learn(key, ticket, !key);
             }
             for key in [1, cut.saturating_sub(7 + CELL_LIFETIME_CUTS) * PER_CUT + 1] {
                 assert!(

@@ -37,6 +37,7 @@ use crate::wire::layout::control;
 use crate::wire::listening::Listener;
 use crate::wire::log::{self, LogRequest, LogResponse};
 use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection, Response, Version};
+use crate::wire::stocktaking::StockQuestion;
 use crate::wire::tags::Label;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
@@ -362,6 +363,15 @@ impl Replica {
             Some(membership) => Response::Copies(question.answer(&membership.applier.inboxes)),
             None => not_now("the node has another map"),
         }
+    }
+
+    pub fn take_stock(&mut self, question: StockQuestion) -> Response {
+        let membership = self.under(question.map.0, question.map.1);
+        let serving =
+            membership.filter(|it| it.serving.is_some() && it.role.served.contains(&question.shard));
+        let store = serving.and_then(|it| it.applier.tables.get(question.table));
+        let stock = store.and_then(|store| question.answer(store.shape, &store.region));
+        stock.map_or_else(|| not_now("the node does not serve those records in that epoch"), Response::Stock)
     }
 
     pub fn serve_log(&mut self, request: LogRequest) -> Response {

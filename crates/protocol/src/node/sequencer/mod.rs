@@ -200,7 +200,7 @@ impl Sequencer {
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
         match label.purpose {
             purpose::POST | purpose::LOCK => self.combiner.on_response(shared, label, words),
-            purpose::LOOKUP => self.arbiter.on_response(shared, label, words),
+            purpose::LOOKUP | purpose::STOCK => self.arbiter.on_response(shared, label, words),
             purpose::IMAGING => self.sessions.imaging.on_response(shared.now, label, words),
             purpose::ADDRESS_SPACE | purpose::CONFIRMATION => self.commands.on_response(shared, label, words),
             _ => self.spreading.on_response(shared, label, words),
@@ -242,7 +242,7 @@ impl Sequencer {
         if !(self.open.is_empty() || is_due || applier.is_applying()) {
             self.sessions.look_ahead(shared, &self.metadata, &mut self.arbiter);
         }
-        self.arbiter.drive(shared, role, outbox, self.settled);
+        self.arbiter.drive(shared, role, outbox, &self.metadata, self.settled);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
         self.sessions.imaging.drive(shared, role, outbox);
         let has_work =
