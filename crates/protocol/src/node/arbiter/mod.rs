@@ -118,8 +118,8 @@ impl Arbiter {
     ) {
         // Those that it has kept waiting must be looked at again, even if its last step asks for nothing.
         let was_behind = self.is_behind;
-        self.await_some(metadata);
-        shared.wake = if was_behind || self.is_behind { shared.now } else { shared.wake };
+        let has_learnt = self.await_some(metadata);
+        shared.wake = if was_behind || has_learnt || self.is_behind { shared.now } else { shared.wake };
         // All that one cut lacks takes one request to each member.
         if !self.is_behind {
             self.lookups.drive(shared, role, outbox, &mut self.values, settled);
@@ -134,7 +134,9 @@ impl Arbiter {
         self.is_behind
     }
 
-    fn await_some(&mut self, metadata: &Metadata) {
+    /// Returns whether any of them needed no lookup.
+    fn await_some(&mut self, metadata: &Metadata) -> bool {
+        let mut has_learnt = false;
         for index in 0..ENTRIES_PER_STEP {
             self.values.prefetch_if_due(index, self.wanted.iter().map(|it| it.key));
             let Some(lookup) = self.wanted.pop_front() else { break };
@@ -145,12 +147,14 @@ impl Arbiter {
                 let ticket = self.values.await_value(lookup.key);
                 if is_zero {
                     self.values.learn(lookup.key, ticket, 0);
+                    has_learnt = true;
                 } else {
                     self.lookups.held.push_back((self.last_blind, Lookup { ticket, ..lookup }));
                 }
             }
         }
         self.is_behind = !self.wanted.is_empty();
+        has_learnt
     }
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
