@@ -35,6 +35,16 @@ arbiter  bad_report       WITHOUT_B6
 arbiter  bad_witness  WITNESS=1   # an arrival is refused
 arbiter  bad_witness  WITNESS=2   # a value that has changed is forgotten, and read again
 arbiter  bad_witness  WITNESS=3   # a writer learns of a refusal after a failover
+
+# How the arbiter comes by its values.
+stocktaking  ok
+stocktaking  bad_value    WITHOUT_B4_BLIND
+stocktaking  bad_value    WITHOUT_B4_FULL
+stocktaking  bad_value    WITHOUT_B4_SETTLED
+stocktaking  bad_value    WITHOUT_B4_TICKET
+stocktaking  bad_witness  WITNESS=1   # a counter that has changed is taken for zero
+stocktaking  bad_witness  WITNESS=2   # the stock brings a value
+stocktaking  bad_witness  WITNESS=3   # a late answer comes while its value is awaited again
 TABLE
 }
 

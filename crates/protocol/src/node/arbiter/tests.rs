@@ -3,12 +3,16 @@
 use super::*;
 use crate::model::bounded::Guard;
 use crate::model::forms::Forms;
+use crate::model::ids::ShardId;
 use crate::model::metadata::Event;
 use crate::model::schema::{Schema, Type};
 use crate::model::table::{Shape, TableEntry, TableSpec};
 use crate::model::update::{Action, Change, Collation, Comparison};
 use crate::wire::petition::{OpenRuns, Petition};
+use crate::wire::stocktaking::Stock;
+use std::ops::Range;
 use std::sync::Arc;
+use stocktaking::Errand;
 use zerocopy::IntoBytes;
 
 const RECORDS: u64 = 2_000_000_000;
@@ -210,4 +214,73 @@ fn a_blind_change_that_was_prepared_reaches_a_value_that_has_come_since() {
     answer_lookups(&mut arbiter, 4);
     arbiter.hear(&metadata, &mut blind, CutNumber(1)).unwrap();
     assert_eq!(arbiter.hear(&metadata, &mut test, CutNumber(1)).unwrap().refused, 1);
+}
+
+/// The id of the record in this row of the first shard.
+fn in_row(row: u64) -> u64 {
+    shape().occupant(shape().offset_of(ShardId(0), row)).1
+}
+
+/// Has it look up the counters of these rows.
+fn look_up(arbiter: &mut Arbiter, rows: Range<u64>) {
+    _ = arbiter.prepare(&metadata(), &mut petition(rows.map(|row| [(in_row(row), BELOW, 5)])));
+    arbiter.await_some(&metadata());
+    answer_lookups(arbiter, 0);
+}
+
+/// One whose lookups have just paid for a question, with that.
+fn with_a_question(values_max: usize) -> (Arbiter, Errand) {
+    let mut arbiter = Arbiter::new(values_max);
+    look_up(&mut arbiter, 0..255);
+    assert!(arbiter.stocktaking.due.is_empty());
+    look_up(&mut arbiter, 255..256);
+    let errand = arbiter.stocktaking.due.pop_front().unwrap();
+    (arbiter, errand)
+}
+
+/// What the counter of a row holds, unless that takes a lookup.
+fn known_value(arbiter: &mut Arbiter, row: u64) -> Option<u64> {
+    let mut case = petition([[(in_row(row), BELOW, 5)]]);
+    _ = arbiter.prepare(&metadata(), &mut case);
+    arbiter.await_some(&metadata());
+    arbiter.prepare(&metadata(), &mut case).ok().map(|()| arbiter.values.numbers[case.cells[0].index()])
+}
+
+#[test]
+fn a_stock_spares_the_lookups_of_its_rows_and_changes_no_value_that_is_here() {
+    let (mut arbiter, errand) = with_a_question(10_000);
+    arbiter.hear(&metadata(), &mut petition([[(in_row(3), ADD, 1)]]), CutNumber(1)).unwrap();
+    let stock = Stock { rows: 1000, values: vec![(3, 7), (500, 8), (1000, 9)] };
+    arbiter.stocktaking.take(&mut arbiter.values, errand, stock);
+    let values = [3, 500, 999, 1000].map(|row| known_value(&mut arbiter, row));
+    assert_eq!(values, [Some(1), Some(8), Some(0), None]);
+}
+
+#[test]
+fn a_blind_change_of_a_counter_that_has_no_entry_voids_the_stock() {
+    let (mut arbiter, errand) = with_a_question(10_000);
+    arbiter.stocktaking.take(&mut arbiter.values, errand, Stock { rows: 1000, values: Vec::new() });
+    arbiter.hear(&metadata(), &mut petition([[(in_row(500), ADD, 1)]]), CutNumber(1)).unwrap();
+    assert_eq!(known_value(&mut arbiter, 500), None);
+}
+
+#[test]
+fn no_stock_counts_once_a_value_may_have_been_forgotten() {
+    let (mut arbiter, errand) = with_a_question(300);
+    for cut in 1..200 {
+        arbiter.note_progress(CutNumber(cut), CutNumber(cut - 1));
+        look_up(&mut arbiter, 1000 * cut..1000 * cut + 20);
+    }
+    arbiter.stocktaking.take(&mut arbiter.values, errand, Stock { rows: 1000, values: vec![(3, 7)] });
+    assert_eq!([3, 4].map(|row| known_value(&mut arbiter, row)), [None, None]);
+}
+
+#[test]
+fn a_late_answer_counts_only_in_the_wait_for_which_it_was_asked() {
+    let mut values = Values::new(100);
+    let (earlier, ticket) = (values.await_value(1), values.await_value(2));
+    values.learn(2, earlier, 7);
+    assert_eq!(values.find(2), Found::Awaited);
+    [8, 9].into_iter().for_each(|value| values.learn(2, ticket, value));
+    assert!(matches!(values.find(2), Found::Cell(cell) if values.numbers[cell.index()] == 8));
 }
