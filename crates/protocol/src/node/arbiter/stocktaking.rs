@@ -85,7 +85,11 @@ impl Stocktaking {
             let map = (role.map.cluster, role.map.epoch);
             let question = Request::Stock(StockQuestion { map, table: shape.table, span, shard, from });
             let serial = shared.serials.take(purpose::STOCK);
-            outbox.rpc(role.peer(member), tags::tag(purpose::STOCK, serial, 0), &message::encode(&question));
+            outbox.priority_rpc(
+                role.peer(member),
+                tags::tag(purpose::STOCK, serial, 0),
+                &message::encode(&question),
+            );
             self.sent.insert(serial, errand);
         }
     }
