@@ -220,8 +220,8 @@ impl Plan {
             apply_step_records,
             applier_lanes,
             log_bytes: log_bytes.unwrap_or(Settings::default().log_bytes),
-            // So few that it keeps forgetting.
-            bounded_values: 6,
+            // Usually so few that it keeps forgetting.
+            bounded_values: if self.mix.keeps_values { 10_000 } else { 6 },
             redo: self.disks.map(DiskPlan::sizes),
             ..Settings::default()
         }

@@ -73,6 +73,9 @@ pub struct Mix {
     /// Whether most counters are bounded, and communities trade members beside the rest.
     #[serde(default)]
     pub is_bounded: bool,
+    /// Whether the arbiter has room for all their values, so that it takes stock of them.
+    #[serde(default)]
+    pub keeps_values: bool,
     /// Whether tables grow and are renamed.
     #[serde(default)]
     pub grows: bool,
@@ -93,6 +96,7 @@ impl Mix {
             is_guarded: false,
             reserves: false,
             is_bounded: false,
+            keeps_values: false,
             grows: false,
         }
     }

@@ -469,6 +469,14 @@ fn bounded_counters_pass_no_limit_refuse_only_when_full_and_give_each_value_once
 }
 
 #[test]
+fn an_arbiter_that_takes_stock_keeps_every_promise() {
+    let ranges = [FIXED_SEEDS, RACING_SEEDS, CRASHING_SEEDS, HICCUPING_SEEDS];
+    let seeds = ranges.into_iter().flat_map(|range| range.take(20));
+    let summary = require_runs_pass(seeds, |seed| run(&Script::draw(seed).keeping_values(), Detail::Quiet));
+    require_all_happened(&summary, ["move: committed", "move: refused for want of room"]);
+}
+
+#[test]
 fn relays_in_a_grid_keep_every_promise() {
     let seeds = [FIXED_SEEDS, RACING_SEEDS, DROPPING_SEEDS].into_iter().flat_map(|range| range.take(20));
     let summary = require_runs_pass(seeds, |seed| run(&Script::draw(seed).in_a_grid(), Detail::Quiet));

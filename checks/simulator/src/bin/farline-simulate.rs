@@ -45,6 +45,10 @@ struct Arguments {
     /// Make most counters bounded, and have a few small communities trade members.
     #[arg(long)]
     bounded: bool,
+    // It is off because an arbiter that keeps forgetting tries more rules. Turn it on after any change to the arbiter (journal/stocktaking.md).
+    /// As --bounded, and the arbiter has room for every value, so that it takes stock of them.
+    #[arg(long)]
+    keep_values: bool,
     // It is off so that a seed keeps its run. Turn it on after any change to the relay (journal/steady-traffic.md).
     /// Put each worker beside a node, and have the relays form a grid as those of a very large cluster do.
     #[arg(long)]
@@ -80,6 +84,7 @@ fn main() -> ExitCode {
         violations_max,
         strict,
         bounded,
+        keep_values,
         grid,
         stewards,
         wait_for_all,
@@ -94,6 +99,7 @@ fn main() -> ExitCode {
         let script = if grid { script.in_a_grid() } else { script };
         let script = if stewards { script.with_stewards() } else { script };
         let script = if wait_for_all { script.waiting_for_all() } else { script };
+        let script = if keep_values { script.keeping_values() } else { script };
         if bounded { script.bounded() } else { script }
     };
     if print {

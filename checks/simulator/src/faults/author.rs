@@ -103,6 +103,13 @@ impl Script {
         self.plan.mix.is_bounded = true;
         self
     }
+
+    /// The same, and the arbiter has room for every value.
+    #[must_use]
+    pub fn keeping_values(mut self) -> Script {
+        self.plan.mix.keeps_values = true;
+        self.bounded()
+    }
 }
 
 struct Author<'a> {

@@ -24,7 +24,7 @@ use crate::wire::log::{Image, LogRequest, LogResponse};
 use crate::wire::passing::Call;
 use crate::wire::remnants::{BatchName, Changes, Remnants};
 use crate::wire::snapshot::Snapshot;
-use crate::wire::stocktaking::{Stock, StockQuestion};
+use crate::wire::stocktaking::{StockList, StockQuestion};
 use crate::wire::tail::{TailRequest, TailResponse};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -471,7 +471,7 @@ pub enum Response {
     /// See [`Request::Recover`]. There is none unless some node has found that no map can open.
     Prospect(Option<Prospect>),
     /// See [`Request::Stock`].
-    Stock(Stock),
+    Stock(StockList),
 }
 
 impl Response {

@@ -30,7 +30,7 @@ pub struct StockQuestion {
 
 /// The answer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stock {
+pub struct StockList {
     /// How many rows it covers.
     pub rows: u32,
     /// The values that are not zero, each with its row's distance from the first.
@@ -39,9 +39,9 @@ pub struct Stock {
 
 impl StockQuestion {
     /// Answers from the table's `region`, unless no sequencer could have asked this.
-    pub(crate) fn answer(self, shape: Shape, region: &Region) -> Option<Stock> {
+    pub(crate) fn answer(self, shape: Shape, region: &Region) -> Option<StockList> {
         let StockQuestion { span, shard, from, .. } = self;
-        let (mut stock, slot_bytes) = (Stock::default(), shape.slot_bytes());
+        let (mut stock, slot_bytes) = (StockList::default(), shape.slot_bytes());
         let within =
             span.lies_within(shape.record_words()).then(|| 8 * slot::position(span.word()) as u64)?;
         let slots = shape.runs(shard, from).flat_map(|run| run.step_by(slot_bytes as usize));

@@ -179,12 +179,18 @@ impl Arbiter {
             && !case.petition.is_blind()
     }
 
+    /// Whether it is blind, and nothing is known of any of its fields. A load then costs no time here either.
+    fn is_foreign(&self, case: &Case) -> bool {
+        case.petition.is_blind()
+            && !case.counters().any(|(table, span, _)| self.field_numbers.contains_key(&(table, span)))
+    }
+
     /// Finds the cells that a petition needs, and has those values read that are lacking.
     pub fn prepare(&mut self, metadata: &Metadata, case: &mut Case) -> Result<(), Obstacle> {
         if self.still_lacks(case) {
             return Err(Obstacle::Waits);
         }
-        if self.has_found_cells(case) {
+        if self.has_found_cells(case) || self.is_foreign(case) {
             return Ok(());
         }
         case.counters().for_each(|(table, span, _)| self.name_field(table, span));
@@ -251,6 +257,10 @@ impl Arbiter {
 
     /// Decides the updates of a batch that goes in this `cut`, or else none of them.
     pub fn hear(&mut self, metadata: &Metadata, case: &mut Case, cut: CutNumber) -> Result<Heard, Obstacle> {
+        if self.is_foreign(case) {
+            self.last_blind = if Rule::B4.holds() { cut } else { self.last_blind };
+            return Ok(Heard::default());
+        }
         self.prepare(metadata, case)?;
         if case.petition.is_blind() && case.cells.contains(&Cell::default()) && Rule::B4.holds() {
             (self.last_blind, self.stocktaking) = (cut, Stocktaking::default());

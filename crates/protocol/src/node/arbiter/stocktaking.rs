@@ -16,7 +16,7 @@ use crate::model::table::Shape;
 use crate::model::update::Span;
 use crate::node::context::{Role, Shared, purpose};
 use crate::wire::message::{self, Request};
-use crate::wire::stocktaking::{STOCK_ROWS_MAX, Stock, StockQuestion};
+use crate::wire::stocktaking::{STOCK_ROWS_MAX, StockList, StockQuestion};
 use crate::wire::tags;
 use farline_verbs::{LINE_BYTES, Outbox};
 use std::collections::VecDeque;
@@ -101,14 +101,19 @@ impl Stocktaking {
         self.due.extend(sent.into_iter().map(|(_, errand)| errand));
     }
 
-    pub fn on_response(&mut self, values: &mut Values, serial: u32, stock: Option<Stock>) {
+    pub fn on_response(&mut self, values: &mut Values, serial: u32, stock: Option<StockList>) {
         if let Some(errand) = self.sent.remove(&serial) {
             self.take(values, errand, stock.unwrap_or_default());
         }
     }
 
     /// Further lookups lead to the next question, also if this one has failed.
-    pub fn take(&mut self, values: &mut Values, errand: Errand, Stock { rows, values: listed }: Stock) {
+    pub fn take(
+        &mut self,
+        values: &mut Values,
+        errand: Errand,
+        StockList { rows, values: listed }: StockList,
+    ) {
         let Errand { shelf: shelf @ (field, shard), shape, from, .. } = errand;
         // Any rows that the table has gained since are left for the next question.
         let rows = u64::from(rows).min(shape.rows().saturating_sub(from));

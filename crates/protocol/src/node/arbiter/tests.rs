@@ -9,7 +9,7 @@ use crate::model::schema::{Schema, Type};
 use crate::model::table::{Shape, TableEntry, TableSpec};
 use crate::model::update::{Action, Change, Collation, Comparison};
 use crate::wire::petition::{OpenRuns, Petition};
-use crate::wire::stocktaking::Stock;
+use crate::wire::stocktaking::StockList;
 use std::ops::Range;
 use std::sync::Arc;
 use stocktaking::Errand;
@@ -250,7 +250,7 @@ fn known_value(arbiter: &mut Arbiter, row: u64) -> Option<u64> {
 fn a_stock_spares_the_lookups_of_its_rows_and_changes_no_value_that_is_here() {
     let (mut arbiter, errand) = with_a_question(10_000);
     arbiter.hear(&metadata(), &mut petition([[(in_row(3), ADD, 1)]]), CutNumber(1)).unwrap();
-    let stock = Stock { rows: 1000, values: vec![(3, 7), (500, 8), (1000, 9)] };
+    let stock = StockList { rows: 1000, values: vec![(3, 7), (500, 8), (1000, 9)] };
     arbiter.stocktaking.take(&mut arbiter.values, errand, stock);
     let values = [3, 500, 999, 1000].map(|row| known_value(&mut arbiter, row));
     assert_eq!(values, [Some(1), Some(8), Some(0), None]);
@@ -259,7 +259,7 @@ fn a_stock_spares_the_lookups_of_its_rows_and_changes_no_value_that_is_here() {
 #[test]
 fn a_blind_change_of_a_counter_that_has_no_entry_voids_the_stock() {
     let (mut arbiter, errand) = with_a_question(10_000);
-    arbiter.stocktaking.take(&mut arbiter.values, errand, Stock { rows: 1000, values: Vec::new() });
+    arbiter.stocktaking.take(&mut arbiter.values, errand, StockList { rows: 1000, values: Vec::new() });
     arbiter.hear(&metadata(), &mut petition([[(in_row(500), ADD, 1)]]), CutNumber(1)).unwrap();
     assert_eq!(known_value(&mut arbiter, 500), None);
 }
@@ -271,7 +271,7 @@ fn no_stock_counts_once_a_value_may_have_been_forgotten() {
         arbiter.note_progress(CutNumber(cut), CutNumber(cut - 1));
         look_up(&mut arbiter, 1000 * cut..1000 * cut + 20);
     }
-    arbiter.stocktaking.take(&mut arbiter.values, errand, Stock { rows: 1000, values: vec![(3, 7)] });
+    arbiter.stocktaking.take(&mut arbiter.values, errand, StockList { rows: 1000, values: vec![(3, 7)] });
     assert_eq!([3, 4].map(|row| known_value(&mut arbiter, row)), [None, None]);
 }
 

@@ -67,14 +67,14 @@ const EQUAL: Action = Action::Bound(Comparison::Equal, Collation::Unsigned);
 fn after_some_lookups_in_each_shard_the_other_values_need_none() {
     let mut story = Story::under_one_map();
     let (sequencer, shards) = (story.rig.witnesses()[0], 1 << story.table.shard_bits);
-    assert!(2 * shards <= story.table.record_count);
-    begin_with_remainders(&mut story, SET, 0..256);
+    story.table = story.rig.create(4 * shards);
+    begin_with_remainders(&mut story, SET, 0..4 * shards);
     story.rig.await_commit();
     begin_with_remainders(&mut story, EQUAL, 0..shards);
     story.rig.await_commit();
     story.rig.run(200);
     story.rig.hold(move |it| it.from == sequencer && it.is_fetch());
-    begin_with_remainders(&mut story, EQUAL, 0..256);
+    begin_with_remainders(&mut story, EQUAL, 0..4 * shards);
     assert!(story.is_done_within(PROMPT_MS));
     story.rig.await_commit();
 }
