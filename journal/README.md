@@ -95,6 +95,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [loading.md](loading.md): loading a large table, and the writers' shares.
 - [local-links.md](local-links.md): reaching the relay through shared memory.
 - [looking-ahead.md](looking-ahead.md): taking the arbiter's work out of the cut.
+- [stocktaking.md](stocktaking.md): why nearly every batch of `bounded` waited for a value, and how the arbiter gets them in bulk.
 - [overlapping-cuts.md](overlapping-cuts.md): cuts that overlap, and acknowledgements that are pushed.
 - [power-cuts.md](power-cuts.md): power cuts on five machines.
 - [stopping-with-a-log.md](stopping-with-a-log.md): `sync`, clients that are left behind, and stops.

@@ -118,6 +118,7 @@ const FINGERPRINTS: &[&str] = &[
     "0509133f260fe603",
     "ef65f58dd1be5aa1",
     "5fa7fab3719e6e2c",
+    "ba538d3b57c0c889",
 ];
 
 #[test]
