@@ -77,7 +77,8 @@ fn write(export: Export, fields: &Fields, surviving: bool, format: Format, file:
         (export, fields.schema().clone())
     };
     let (rows, row_bytes, mut piece) = (export.row_count(), schema.record_bytes(), Vec::new());
-    let (mut writer, bar) = (format.writer(file, &schema, rows)?, progress::records("exporting", rows));
+    let (mut writer, bar) =
+        (format.writer(file, &schema, rows, false)?, progress::records("exporting", rows));
     export
         .run(|ids, records| {
             piece.clear();

@@ -81,7 +81,7 @@ pub fn export(
     let (layout, export) = (Rows::new(table, None, fields.schema()), table.begin_export(client)?);
     let (count, row_bytes) = (export.key_count(), layout.schema.record_bytes());
     let (mut writer, bar) = (
-        format.keyed_writer(file, &layout.schema, count, has_names(table))?,
+        format.writer(file, &layout.schema, count, has_names(table))?,
         progress::records("exporting", count),
     );
     let sink = |ids: &[u64], keys: &[u8], records: &[u8]| {

@@ -6,18 +6,17 @@ use std::ops::Range;
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder, Terminator};
 
-use crate::Line;
-
 /// What stands between fields.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 #[allow(missing_docs, reason = "they would clutter --help")]
+#[repr(u8)]
 pub enum Separator {
     // Any run of spaces and tabs.
-    Space,
-    Tab,
-    Comma,
-    Semicolon,
-    Pipe,
+    Space = b' ',
+    Tab = b'\t',
+    Comma = b',',
+    Semicolon = b';',
+    Pipe = b'|',
 }
 
 impl Separator {
@@ -26,13 +25,7 @@ impl Separator {
 
     /// Its character.
     pub fn byte(self) -> u8 {
-        match self {
-            Self::Space => b' ',
-            Self::Tab => b'\t',
-            Self::Comma => b',',
-            Self::Semicolon => b';',
-            Self::Pipe => b'|',
-        }
+        self as u8
     }
 }
 
@@ -133,24 +126,6 @@ impl Splitter {
         Ok(&self.row)
     }
 
-    /// The rows of some consecutive lines, each with its first line. A row goes on for as long as a quote is open.
-    pub fn rows<'a>(&mut self, lines: &[Line<'a>]) -> Vec<(Line<'a>, Result<Row, BadQuote>)> {
-        let (mut rows, mut text) = (Vec::new(), Vec::new());
-        for &line in lines {
-            if let Some((_, row @ Err(BadQuote::Open))) = rows.last_mut() {
-                text.push(b'\n');
-                text.extend_from_slice(line.text);
-                if line.text.contains(&b'"') {
-                    *row = self.split(&text).cloned();
-                }
-            } else {
-                line.text.clone_into(&mut text);
-                rows.push((line, self.split(&text).cloned()));
-            }
-        }
-        rows
-    }
-
     /// Gives the same fields as the parser, and sooner (journal/graph-files.md), but gives up at a quote.
     #[inline]
     fn cut(&mut self, text: &[u8]) -> bool {
@@ -218,6 +193,24 @@ impl Splitter {
             }
         }
     }
+}
+
+/// Has `split` take the `first` line, and with it the `following` ones for as long as a quote is open.
+pub fn split_through_quotes<'a>(
+    first: &[u8],
+    mut following: impl Iterator<Item = &'a [u8]>,
+    mut split: impl FnMut(&[u8]) -> Result<Row, BadQuote>,
+) -> Result<Row, BadQuote> {
+    let (mut text, mut row) = (first.to_vec(), split(first));
+    while let Err(BadQuote::Open) = row
+        && let Some(more) = following.next()
+    {
+        text.extend(b"\n".iter().chain(more));
+        if more.contains(&b'"') {
+            row = split(&text);
+        }
+    }
+    row
 }
 
 #[cfg(test)]

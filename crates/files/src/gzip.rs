@@ -25,7 +25,8 @@ pub fn is_gzip(input: &mut impl BufRead) -> io::Result<bool> {
 
 /// What `input` holds, whether or not that is gzipped.
 pub fn unpacked<'a>(mut input: impl BufRead + 'a) -> io::Result<Box<dyn Read + 'a>> {
-    Ok(if is_gzip(&mut input)? { Box::new(Members::new(input)) } else { Box::new(input) })
+    let members = |input| Members { member: Some(GzDecoder::new(input)), is_empty: true };
+    Ok(if is_gzip(&mut input)? { Box::new(members(input)) } else { Box::new(input) })
 }
 
 struct Members<R> {
@@ -33,12 +34,6 @@ struct Members<R> {
     member: Option<GzDecoder<R>>,
     /// Whether it has given nothing so far.
     is_empty: bool,
-}
-
-impl<R: BufRead> Members<R> {
-    fn new(input: R) -> Self {
-        Self { member: Some(GzDecoder::new(input)), is_empty: true }
-    }
 }
 
 impl<R: BufRead> Read for Members<R> {

@@ -183,12 +183,7 @@ impl<'a> Lines<'a> {
 
     /// The file's name, and the present line's number.
     pub fn place(&self) -> String {
-        self.place_of(self.number)
-    }
-
-    /// The same for another line.
-    pub fn place_of(&self, number: u64) -> String {
-        Line { path: self.path, number, text: &[] }.place()
+        Line { path: self.path, number: self.number, text: &[] }.place()
     }
 }
 

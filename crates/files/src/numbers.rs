@@ -148,17 +148,6 @@ pub fn may_mark_thousands(word: &[u8], mark: u8) -> bool {
         })
 }
 
-/// A value that should be an integer, as a file has it.
-#[derive(Clone, Copy, Debug)]
-pub enum Number<'a> {
-    /// From a column of 32-bit floats.
-    Single(f32),
-    /// From a column of 64-bit floats.
-    Double(f64),
-    /// Plain digits, or a float: `12.0` by pandas, `1e+05` by R, `1.20e+01` by NumPy, `1.2E7` by Spark.
-    Text(&'a [u8]),
-}
-
 /// Why a value is not surely an integer. It reads on from that value in a message.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Inexact {
@@ -176,29 +165,19 @@ pub enum Inexact {
     Rounded,
 }
 
-/// The one integer that `number` can stand for. Every reader of ids and of integers asks this.
+/// The one integer that plain digits or a float can stand for: `12.0` by pandas, `1e+05` by R, `1.20e+01` by NumPy, `1.2E7` by Spark.
 #[inline]
-pub fn exact_integer(number: Number) -> Result<i128, Inexact> {
-    let (float, mantissa_digits) = match number {
-        Number::Single(float) => (float.into(), f32::MANTISSA_DIGITS),
-        Number::Double(float) => (float, f64::MANTISSA_DIGITS),
-        Number::Text(word) => match parse_word(word) {
-            Some(integer) => return Ok(integer),
-            None => (whole_float(word)?, f64::MANTISSA_DIGITS),
-        },
-    };
-    exact_float(float, mantissa_digits)
+pub fn exact_integer(word: &[u8]) -> Result<i128, Inexact> {
+    parse_word(word).map_or_else(|| exact_float(whole_float(word)?, f64::MANTISSA_DIGITS), Ok)
 }
 
-/// The same for a float of any width, whose type has so many binary digits.
+/// The same for a float whose type has so many binary digits.
 #[inline]
 pub fn exact_float(float: f64, mantissa_digits: u32) -> Result<i128, Inexact> {
     match float {
         _ if !float.is_finite() => Err(Inexact::NoNumber),
         _ if float.fract() != 0.0 => Err(Inexact::Fraction),
-        _ if float.abs() >= (1u64 << mantissa_digits.min(f64::MANTISSA_DIGITS)) as f64 => {
-            Err(Inexact::Rounded)
-        }
+        _ if float.abs() >= (1u64 << mantissa_digits) as f64 => Err(Inexact::Rounded),
         _ => Ok((float as i64).into()),
     }
 }
@@ -228,10 +207,11 @@ fn whole_float(word: &[u8]) -> Result<f64, Inexact> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Cell;
 
     #[test]
     fn only_a_float_that_is_surely_whole_becomes_an_integer() {
-        let exact = |word: &str| exact_integer(Number::Text(word.as_bytes()));
+        let exact = |word: &str| exact_integer(word.as_bytes());
         for (word, integer) in [
             ("18446744073709551615", u64::MAX.into()),
             ("12.0", 12),
@@ -254,9 +234,9 @@ mod tests {
         ] {
             words.split(' ').for_each(|word| assert_eq!(exact(word), Err(why), "{word}"));
         }
-        let floats = [Number::Single(16_777_215.0), Number::Single(16_777_216.0), Number::Double(0.5)];
+        let floats = [Cell::Single(16_777_215.0), Cell::Single(16_777_216.0), Cell::Double(0.5)];
         assert_eq!(
-            floats.map(exact_integer),
+            floats.map(Cell::integer),
             [Ok(16_777_215), Err(Inexact::Rounded), Err(Inexact::Fraction)]
         );
     }

@@ -156,8 +156,4 @@ impl super::Writer for Writer {
             Ok(())
         })
     }
-
-    fn finish(self: Box<Self>) -> Result<()> {
-        Ok(())
-    }
 }

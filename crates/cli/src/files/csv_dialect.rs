@@ -3,11 +3,10 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farline::{Schema, Type};
 use farline_files::{
-    BadQuote, DecimalMark, Inexact, Line, Lines, MarkEvidence, Number, Row, Separator, Splitter,
-    exact_integer, parse_word,
+    BadQuote, Cell, DecimalMark, Inexact, Line, Lines, MarkEvidence, Row, Separator, Splitter, exact_integer,
+    parse_word, split_through_quotes,
 };
 
-use super::index::Cell;
 use super::roles::{Claim, Roles, Title};
 use super::{Column, Ids, Wanted, is_signed, names, narrow};
 use crate::value;
@@ -131,8 +130,9 @@ impl Dialect {
             (Err(error), Err(_)) => return Err(error),
             (without, _) => without,
         };
-        let rows = Splitter::new(separator).rows(lines).into_iter().filter_map(|(_, row)| row.ok());
-        let rows = Vec::from_iter(rows.filter(|row| row.filled_width() > 0));
+        let (mut splitter, mut texts) = (Splitter::new(separator), lines.iter().map(|line| line.text));
+        let next = || Some(split_through_quotes(texts.next()?, &mut texts, |it| splitter.split(it).cloned()));
+        let rows = Vec::from_iter(std::iter::from_fn(next).flatten().filter(|row| row.filled_width() > 0));
         // With no quotes, `1,5` and `1 500` may each be one number.
         let has_float = wanted.chosen.fields().any(|(field, _)| matches!(field.kind, Type::F32 | Type::F64));
         let has_point = rows.iter().flat_map(Row::filled).any(|field| field.contains(&b'.'));
@@ -191,23 +191,17 @@ impl Dialect {
     #[inline]
     pub fn markers(&self, row: &Row, mut take: impl FnMut(usize, Cell) -> Result<()>) -> Result<()> {
         for (number, marker) in self.roles.markers.iter().enumerate() {
-            match self.marker_mark.standardize(row.get(marker.position).trim_ascii()) {
-                Ok(word) => take(
-                    number,
-                    match exact_integer(Number::Text(&word)) {
-                        Ok(integer) => Cell::Integer(integer),
-                        // Other numbers have shown that the mark is a decimal one.
-                        Err(Inexact::Thousands) => {
-                            parse_word(&word).map_or(Cell::Other, |it| Cell::Number(Number::Double(it)))
-                        }
-                        Err(_) => Cell::text(&word),
-                    },
-                ),
-                Err(_) if marker.claim == Claim::Perhaps => {
-                    take(number, Cell::text(row.get(marker.position)))
-                }
-                Err(doubt) => take(number, Cell::Doubtful(&doubt.to_string())),
-            }?;
+            let word = row.get(marker.position).trim_ascii();
+            let standard = self.marker_mark.standardize(word).map_err(|doubt| doubt.to_string());
+            let cell = match standard.as_deref().map(|word| (word, exact_integer(word))) {
+                Ok((_, Ok(integer))) => Cell::Integer(integer),
+                // Other numbers have shown that the mark is a decimal one.
+                Ok((word, Err(Inexact::Thousands))) => parse_word(word).map_or(Cell::Other, Cell::Double),
+                Ok((word, _)) => Cell::Text(word),
+                Err(_) if marker.claim == Claim::Perhaps => Cell::Text(word),
+                Err(doubt) => Cell::Doubtful(doubt),
+            };
+            take(number, cell)?;
         }
         Ok(())
     }
@@ -250,7 +244,7 @@ fn parse_value(kind: Type, mark: DecimalMark, word: &[u8], cell: &mut [u8]) -> R
     let text = str::from_utf8(&word).context("it is not text")?;
     value::parse(kind, text, cell).or_else(|error| {
         ensure!(!matches!(text, "" | "NA"), "the value is missing, and a record has no way to say so");
-        match exact_integer(Number::Text(&word)) {
+        match exact_integer(&word) {
             Ok(integer) if is_integer => narrow(integer, kind, cell).or(Err(error)),
             Err(why @ (Inexact::Rounded | Inexact::Thousands)) if is_integer => bail!("{error}: it {why}"),
             _ => Err(error),

@@ -3,72 +3,41 @@
 use std::fmt;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use farline_files::{Inexact, Number, exact_integer, quote, value_of};
+use farline_files::{Cell, Inexact, quote, value_of};
 use twox_hash::XxHash3_64;
 
 use super::numbering::Numbering;
 use super::roles::{Claim, Marker};
 
-/// One value of such a column, in any format.
-#[derive(Clone, Copy)]
-pub enum Cell<'a> {
-    Integer(i128),
-    Number(Number<'a>),
-    Missing,
-    /// A date, a truth value or the like.
-    Other,
-    /// It may be an integer, but not surely this or that one.
-    Doubtful(&'a str),
-}
-
-impl Cell<'_> {
-    pub const ODD_TYPE: Cell<'static> = Cell::Doubtful("numbers of its type are not read");
-
-    pub fn text(text: &[u8]) -> Cell<'_> {
-        match text.trim_ascii() {
-            b"" | b"NA" | b"NaN" | b"nan" => Cell::Missing,
-            word => Cell::Number(Number::Text(word)),
-        }
-    }
-
-    #[inline]
-    fn integer(self) -> Result<i128, Inexact> {
-        match self {
-            Cell::Integer(integer) => Ok(integer),
-            Cell::Number(number) => exact_integer(number),
-            Cell::Missing | Cell::Other | Cell::Doubtful(_) => Err(Inexact::NoNumber),
-        }
-    }
-
-    /// The ids for which it may stand: by its value, as `12.000` does, and by its digits, as `v12` and `1,005` do.
-    fn guesses(self) -> [Option<i128>; 2] {
-        let Cell::Number(Number::Text(text)) = self else { return [None; 2] };
-        let digits =
-            String::from_iter(text.iter().filter(|byte| byte.is_ascii_digit()).map(|&byte| char::from(byte)));
-        [value_of(text).and_then(|it| exact_integer(Number::Double(it)).ok()), digits.parse().ok()]
-    }
-
-    fn is_missing(self) -> bool {
-        match self {
-            Cell::Number(Number::Single(float)) => float.is_nan(),
-            Cell::Number(Number::Double(float)) => float.is_nan(),
-            cell => matches!(cell, Cell::Missing),
-        }
-    }
-
-    fn explain(self, why: Inexact) -> String {
-        match self {
-            Cell::Integer(integer) => format!("{integer} {why}"),
-            Cell::Number(Number::Single(float)) => format!("the float {float} {why}"),
-            Cell::Number(Number::Double(float)) => format!("the float {float} {why}"),
-            Cell::Number(Number::Text(text)) => format!("{} {why}", quote(text)),
-            Cell::Missing => "a value is missing".into(),
-            Cell::Other => "a value is not an integer".into(),
-            Cell::Doubtful(doubt) => doubt.into(),
-        }
+/// Without the blanks around text, and with one form for all that stands for a missing value.
+#[inline]
+fn plainest(cell: Cell) -> Cell {
+    match cell {
+        Cell::Text(text) if matches!(text.trim_ascii(), b"" | b"NA" | b"NaN" | b"nan") => Cell::Missing,
+        Cell::Text(text) => Cell::Text(text.trim_ascii()),
+        Cell::Single(_) | Cell::Double(_) if cell.float().is_some_and(f64::is_nan) => Cell::Missing,
+        _ => cell,
     }
 }
 
+/// The ids for which a cell may stand: by its value, as `12.000` does, and by its digits, as `v12` and `1,005` do.
+fn guesses(cell: Cell) -> [Option<i128>; 2] {
+    let Cell::Text(text) = cell else { return [None; 2] };
+    let digits = Vec::from_iter(text.iter().copied().filter(u8::is_ascii_digit));
+    [value_of(text).and_then(|it| Cell::Double(it).integer().ok()), farline_files::parse_word(&digits)]
+}
+
+fn explain(cell: Cell, why: Inexact) -> String {
+    match (cell, cell.float()) {
+        (_, Some(float)) => format!("the float {float} {why}"),
+        (Cell::Text(text), _) => format!("{} {why}", quote(text)),
+        (Cell::Missing, _) => "a value is missing".into(),
+        (Cell::Doubtful(doubt), _) => doubt.into(),
+        _ => "a value is not an integer".into(),
+    }
+}
+
+#[derive(Default)]
 pub struct Index {
     pub marker: Marker,
     /// The first integer, and the last with its row.
@@ -85,7 +54,7 @@ pub struct Index {
     last_in_word: Option<u64>,
     has_begun_again: bool,
     has_jumped: bool,
-    /// By each of the [guesses](Cell::guesses).
+    /// By each of the [guesses].
     numberings: [Numbering; 2],
     /// Of its integers with their rows, if it is an index that may give the ids.
     digest: u64,
@@ -93,30 +62,17 @@ pub struct Index {
 
 impl Index {
     pub fn new(marker: Marker) -> Index {
-        Index {
-            marker,
-            first: None,
-            last: None,
-            continued_into: None,
-            has_words: false,
-            has_others: false,
-            lead_of_words: 0,
-            last_in_word: None,
-            has_begun_again: false,
-            has_jumped: false,
-            numberings: Default::default(),
-            digest: 0,
-        }
+        Index { marker, ..Index::default() }
     }
 
     /// Takes the value of a `row` of the input, in the section that begins with the row `section`. If the column gives
     /// the ids, it returns this row's.
     #[inline]
     pub fn take(&mut self, cell: Cell, row: u64, section: u64) -> Result<Option<u64>> {
-        let claim = self.marker.claim;
+        let (claim, cell) = (self.marker.claim, plainest(cell));
         let integer = cell.integer();
         if claim == Claim::Perhaps || (claim == Claim::Index && integer.is_err()) {
-            let guesses = integer.map_or_else(|_| cell.guesses(), |integer| [Some(integer); 2]);
+            let guesses = integer.map_or_else(|_| guesses(cell), |integer| [Some(integer); 2]);
             for (numbering, guess) in self.numberings.iter_mut().zip(guesses) {
                 guess.into_iter().for_each(|number| numbering.add(number));
             }
@@ -159,9 +115,9 @@ impl Index {
         let claim = self.marker.claim;
         match claim {
             Claim::CalledId if why == Inexact::NoNumber && self.take_name(cell) => self.has_words = true,
-            Claim::Ids => bail!("{self} gives the ids, and {}", cell.explain(why)),
+            Claim::Ids => bail!("{self} gives the ids, and {}", explain(cell, why)),
             Claim::Perhaps | Claim::Rival => {}
-            Claim::Index if cell.is_missing() => {}
+            Claim::Index if matches!(cell, Cell::Missing) => {}
             Claim::Index if self.has_words || !may_be_integer => {
                 self.has_words |= why == Inexact::NoNumber;
                 self.lead_of_words += i64::from(why == Inexact::NoNumber);
@@ -170,7 +126,7 @@ impl Index {
             Claim::Index | Claim::CalledId => bail!(
                 "{self} may be meant to give the records' ids, but {}; if the rows are in the order of the records, write \
                  them without it",
-                cell.explain(why)
+                explain(cell, why)
             ),
         }
         Ok(())
@@ -178,7 +134,7 @@ impl Index {
 
     /// Whether a column `id` still has only names. Those like `v12` may be ids, so they must count the rows too.
     fn take_name(&mut self, cell: Cell) -> bool {
-        let Cell::Number(Number::Text(text)) = cell else { return false };
+        let Cell::Text(text) = cell else { return false };
         let word = str::from_utf8(text).unwrap_or_default();
         let number = match word.strip_prefix("0x") {
             Some(digits) => u64::from_str_radix(digits, 16),

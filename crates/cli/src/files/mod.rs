@@ -8,7 +8,6 @@ mod names;
 mod npy;
 mod numbering;
 mod parquet;
-mod parquet_cells;
 mod placing;
 mod roles;
 
@@ -71,7 +70,10 @@ impl Doubts {
 pub trait Writer {
     /// Takes the next whole records.
     fn write(&mut self, records: &[u8]) -> Result<()>;
-    fn finish(self: Box<Self>) -> Result<()>;
+
+    fn finish(self: Box<Self>) -> Result<()> {
+        Ok(())
+    }
 }
 
 impl Format {
@@ -113,24 +115,11 @@ impl Format {
         Ok(Doubts { gap: gap.or_else(|| placing.gap().filter(|_| path.is_dir())), ..doubts })
     }
 
-    /// As [`writer`](Self::writer), for rows that begin with a key. CSV has a name as text.
-    pub fn keyed_writer(
-        self,
-        file: File,
-        schema: &Schema,
-        rows: u64,
-        has_names: bool,
-    ) -> Result<Box<dyn Writer>> {
-        match self {
-            Format::Csv => Ok(Box::new(csv::Writer::new(file, schema, has_names)?)),
-            _ => self.writer(file, schema, rows),
-        }
-    }
-
-    pub fn writer(self, file: File, schema: &Schema, rows: u64) -> Result<Box<dyn Writer>> {
+    /// If the rows begin with keys that are names, CSV has those as text.
+    pub fn writer(self, file: File, schema: &Schema, rows: u64, has_names: bool) -> Result<Box<dyn Writer>> {
         Ok(match self {
             Format::Npy => Box::new(npy::Writer::new(file, schema, rows)?),
-            Format::Csv => Box::new(csv::Writer::new(file, schema, false)?),
+            Format::Csv => Box::new(csv::Writer::new(file, schema, has_names)?),
             Format::Parquet => Box::new(parquet::Writer::new(file, schema)?),
         })
     }

@@ -3,12 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use farline::Type;
 use farline_keyed::Key;
-use parquet::basic::{ConvertedType, Type as Physical};
-use parquet::column::reader::ColumnReaderImpl;
-use parquet::data_type::ByteArrayType;
-use parquet::schema::types::ColumnDescriptor;
 
-fn put(name: &[u8], cell: &mut [u8]) -> Result<()> {
+pub fn put(name: &[u8], cell: &mut [u8]) -> Result<()> {
     let mut packed = Vec::new();
     name.pack(Type::Bytes(cell.len() as u16), &mut packed)?;
     cell.copy_from_slice(&packed);
@@ -34,23 +30,4 @@ pub fn to_text(cell: &[u8]) -> Result<&str> {
             String::from_utf8_lossy(cell)
         )
     })
-}
-
-pub fn is_text(column: &ColumnDescriptor) -> bool {
-    column.physical_type() == Physical::BYTE_ARRAY
-        && column.max_rep_level() == 0
-        && matches!(column.converted_type(), ConvertedType::UTF8 | ConvertedType::NONE)
-}
-
-pub fn fill<'a>(
-    source: &mut ColumnReaderImpl<ByteArrayType>,
-    first_row: usize,
-    cells: impl ExactSizeIterator<Item = &'a mut [u8]>,
-) -> Result<()> {
-    let mut names = Vec::new();
-    let (rows, ..) = source.read_records(cells.len(), Some(&mut Vec::new()), None, &mut names)?;
-    ensure!(rows == cells.len(), "it ends too soon");
-    ensure!(names.len() == rows, "it has nulls");
-    let mut rows = (first_row..).zip(cells.zip(&names));
-    rows.try_for_each(|(row, (cell, name))| put(name.data(), cell).with_context(|| format!("row {row}")))
 }

@@ -7,16 +7,15 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use farline::{Schema, Type};
-use farline_files::{NPY_MAGIC as MAGIC, Number, read_npy_header as read_header};
+use farline_files::{NPY_MAGIC as MAGIC, named_npy_fields, npy_cell, read_npy_header};
 use npyz::{DType, Endianness, Field, TypeChar};
 
-use super::index::Cell;
 use super::roles::{Marker, Roles, Title};
 use super::{Column, PIECE_BYTES, Placing, Sink, Wanted, is_signed, narrow, widen};
 
 pub fn read(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> Result<()> {
     let mut reader = farline_files::unpacked(BufReader::new(file))?;
-    let header = read_header(&mut reader).context("it has no whole .npy header")?;
+    let header = read_npy_header(&mut reader).context("it has no whole .npy header")?;
     let &[rows] = header.shape() else {
         bail!("its shape is {:?}, and not one row for each record", header.shape())
     };
@@ -45,7 +44,7 @@ pub fn read(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> R
         }
         piece.resize(count * record_bytes, 0);
         for ((row, record), number) in
-            input.chunks(row_bytes).zip(piece.chunks_mut(record_bytes)).zip(first..)
+            input.chunks_mut(row_bytes).zip(piece.chunks_mut(record_bytes)).zip(first..)
         {
             layout.fill(record, row, number, placing).with_context(|| format!("row {number}"))?;
         }
@@ -66,11 +65,12 @@ struct Layout {
     converted: Vec<(usize, Type, Column)>,
     markers: Vec<Marker>,
     /// One for each of those.
-    marked: Vec<(Range<usize>, DType)>,
+    marked: Vec<(Field, Range<usize>)>,
 }
 
 impl Layout {
     fn of(dtype: DType, wanted: &Wanted) -> Result<Layout> {
+        let row_bytes = dtype.num_bytes().context("it holds Python objects, which have no fixed size")?;
         let fields = match (dtype, &Column::all(&wanted.chosen)[..]) {
             (DType::Record(fields), _) => fields,
             (dtype, [only]) => vec![Field { name: only.name.clone(), dtype }],
@@ -78,24 +78,15 @@ impl Layout {
                 bail!("it is a plain array of {}, and the table has {} fields", dtype.descr(), all.len())
             }
         };
-        let (mut named, mut layout) = (Vec::new(), Layout::default());
-        for field in &fields {
-            // Padding has no name.
-            named.extend((!field.name.is_empty()).then_some((field, layout.row_bytes)));
-            let end = field.dtype.num_bytes().and_then(|bytes| layout.row_bytes.checked_add(bytes));
-            layout.row_bytes = end.with_context(|| format!("column {:?} has no fixed size", field.name))?;
-        }
+        let (named, mut layout) = (Vec::from_iter(named_npy_fields(fields)), Layout::default());
         let titles = Vec::from_iter(named.iter().map(|(field, _)| Title::from(field.name.clone())));
         let Roles { fields, markers, .. } = Roles::of(wanted, &titles)?;
         for (position, column) in fields {
-            let (Field { dtype, .. }, offset) = named[position];
-            layout.add(offset, column.expect(kind_of(dtype), &dtype.descr())?, column);
+            let (Field { dtype, .. }, place) = &named[position];
+            layout.add(place.start, column.expect(kind_of(dtype), &dtype.descr())?, column);
         }
-        let marked =
-            markers.iter().map(|marker| named[marker.position]).map(|(Field { dtype, .. }, offset)| {
-                (offset..offset + dtype.num_bytes().expect("every column has a fixed size"), dtype.clone())
-            });
-        Ok(Layout { marked: marked.collect(), markers, ..layout })
+        let marked = markers.iter().map(|marker| named[marker.position].clone()).collect();
+        Ok(Layout { row_bytes, marked, markers, ..layout })
     }
 
     fn add(&mut self, offset: usize, found: Type, column: Column) {
@@ -110,7 +101,7 @@ impl Layout {
     }
 
     #[inline]
-    fn fill(&self, record: &mut [u8], row: &[u8], row_number: u64, placing: &mut Placing) -> Result<()> {
+    fn fill(&self, record: &mut [u8], row: &mut [u8], row_number: u64, placing: &mut Placing) -> Result<()> {
         let integer = |offset: usize, kind: Type| widen(kind, &row[offset..][..kind.bytes()]);
         for (offset, range) in &self.copied {
             record[range.clone()].copy_from_slice(&row[*offset..][..range.len()]);
@@ -119,41 +110,10 @@ impl Layout {
             narrow(integer(*offset, *found), *kind, &mut record[range.clone()])
                 .with_context(|| format!("column {name:?}"))?;
         }
-        for (number, (range, dtype)) in self.marked.iter().enumerate() {
-            placing.take(number, row_number, cell(dtype, &row[range.clone()], &mut String::new()), record)?;
+        for (number, (field, place)) in self.marked.iter().enumerate() {
+            placing.take(number, row_number, npy_cell(&field.dtype, &mut row[place.clone()]), record)?;
         }
         Ok(())
-    }
-}
-
-/// A value of any type. If that is Unicode, it is spelled in `text`.
-#[inline]
-fn cell<'a>(dtype: &DType, bytes: &'a [u8], text: &'a mut String) -> Cell<'a> {
-    let DType::Plain(plain) = dtype else { return Cell::Other };
-    let bits = |bytes: &[u8]| {
-        let append = |bits: u64, &byte: &u8| bits << 8 | u64::from(byte);
-        match plain.endianness() {
-            Endianness::Big => bytes.iter().fold(0, append),
-            _ => bytes.iter().rfold(0, append),
-        }
-    };
-    match (plain.type_char(), bytes.len()) {
-        (TypeChar::Uint, 1..=8) => Cell::Integer(bits(bytes).into()),
-        (TypeChar::Int, length @ 1..=8) => {
-            Cell::Integer(widen(Type::I64, &bits(bytes).to_le_bytes()[..length]))
-        }
-        (TypeChar::Float, 4) => Cell::Number(Number::Single(f32::from_bits(bits(bytes) as u32))),
-        (TypeChar::Float, 8) => Cell::Number(Number::Double(f64::from_bits(bits(bytes)))),
-        (TypeChar::Uint | TypeChar::Int | TypeChar::Float | TypeChar::Complex, _) => Cell::ODD_TYPE,
-        (TypeChar::ByteStr, _) => {
-            Cell::text(&bytes[..bytes.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1)])
-        }
-        (TypeChar::UnicodeStr, _) => {
-            let letter = |code| char::from_u32(bits(code) as u32).unwrap_or(char::REPLACEMENT_CHARACTER);
-            text.extend(bytes.chunks(4).map(letter));
-            Cell::text(text.trim_end_matches('\0').as_bytes())
-        }
-        _ => Cell::Other,
     }
 }
 
@@ -220,9 +180,5 @@ fn header(dtype: &DType, rows: u64) -> Vec<u8> {
 impl super::Writer for Writer {
     fn write(&mut self, records: &[u8]) -> Result<()> {
         Ok(self.0.write_all(records)?)
-    }
-
-    fn finish(self: Box<Self>) -> Result<()> {
-        Ok(())
     }
 }

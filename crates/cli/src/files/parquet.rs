@@ -2,25 +2,22 @@
 
 use std::fs::File;
 use std::io::{self, BufReader};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use farline::{Schema, Type};
-use farline_files::{IndexLevel, IndexRange, pandas_index};
+use farline_files::{Cell, Contents, IndexLevel, IndexRange, ParquetColumn, pandas_index, read_parquet};
 use parquet::basic::{Compression, ConvertedType, LogicalType, Repetition, Type as Physical};
-use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::column::writer::{ColumnWriter, ColumnWriterImpl};
 use parquet::data_type::DataType;
 use parquet::file::metadata::FileMetaData;
 use parquet::file::properties::WriterProperties;
-use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::reader::FileReader;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnDescriptor, Type as Node};
 
-use super::index::Cell;
 use super::roles::{Claim, Origin, Roles, Title};
-use super::{Column, PIECE_BYTES, Placing, Sink, Wanted, names, narrow, parquet_cells, widen};
+use super::{Column, PIECE_BYTES, Placing, Sink, Wanted, names, narrow, widen};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
@@ -40,7 +37,7 @@ fn encoding(kind: Type) -> (Physical, ConvertedType) {
     }
 }
 
-pub fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
+fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
     let converted = match column.converted_type() {
         ConvertedType::INT_32 | ConvertedType::INT_64 => ConvertedType::NONE,
         other => other,
@@ -50,10 +47,6 @@ pub fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
     kinds.find(|&kind| {
         is_plain && column.max_rep_level() == 0 && encoding(kind) == (column.physical_type(), converted)
     })
-}
-
-fn is_whole_decimal(column: &ColumnDescriptor) -> bool {
-    column.converted_type() == ConvertedType::DECIMAL && column.type_scale() == 0
 }
 
 pub fn read(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> Result<()> {
@@ -67,10 +60,7 @@ pub fn read(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> R
     } else {
         input.into_inner()
     };
-    // The library panics on some damaged pages.
-    catch_unwind(AssertUnwindSafe(|| read_groups(file, wanted, placing, sink)))
-        .ok()
-        .context("it is damaged")?
+    read_parquet(file, |reader| read_groups(reader, wanted, placing, sink))
 }
 
 /// An index that only the metadata holds is returned too. It counts as a column after the others.
@@ -100,16 +90,15 @@ fn describe(footer: &FileMetaData, wanted: &Wanted) -> Result<(Roles, Option<Ind
     }
     let mut roles = Roles::of(wanted, &titles)?;
     for (position, column) in &roles.fields {
-        match found.get(*position) {
-            Some(found) if column.is_name && names::is_text(found) => column.kind,
-            Some(found) if is_whole_decimal(found) => column.expect(Some(Type::I64), "")?,
-            Some(found) => {
-                let meaning =
-                    found.logical_type_ref().map_or(String::new(), |logical| format!(" ({logical:?})"));
-                column.expect(kind_of(found), &format!("{}{meaning}", found.physical_type()))?
-            }
-            None => column.expect(Some(Type::I64), "")?,
+        let found = found.get(*position).filter(|it| Contents::of(it) != Contents::Decimals(0));
+        let Some(found) = found else {
+            column.expect(Some(Type::I64), "")?;
+            continue;
         };
+        if !(column.is_name && Contents::of(found) == Contents::Text) {
+            let meaning = found.logical_type_ref().map_or(String::new(), |logical| format!(" ({logical:?})"));
+            column.expect(kind_of(found), &format!("{}{meaning}", found.physical_type()))?;
+        }
     }
     if let Some(range) = range.take_if(|range| !range.has_length(footer.num_rows())) {
         // It still shows whether the rows were in the order of their index.
@@ -127,101 +116,61 @@ fn describe(footer: &FileMetaData, wanted: &Wanted) -> Result<(Roles, Option<Ind
     Ok((roles, range))
 }
 
-fn read_groups(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> Result<()> {
-    let reader = SerializedFileReader::new(file).context("it is truncated, or is not Parquet")?;
+fn read_groups(reader: &impl FileReader, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> Result<()> {
     let footer = reader.metadata().file_metadata();
-    let (found, (Roles { fields, markers, .. }, range)) =
-        (footer.schema_descr().columns(), describe(footer, wanted)?);
-    let in_range = |row: usize| range.as_ref().map(|range| range.at(row as i64)).context("it is damaged");
-    let row_bytes = wanted.row_bytes();
-    let (step, mut piece, mut rows_before) = (PIECE_BYTES / row_bytes, Vec::new(), 0);
+    let (Roles { fields, markers, .. }, range) = describe(footer, wanted)?;
+    let (row_bytes, width) = (wanted.row_bytes(), footer.schema_descr().num_columns());
+    let (step, mut piece, mut rows) = (PIECE_BYTES / row_bytes, Vec::new(), 0..0);
     for number in 0..reader.num_row_groups() {
         let group = reader.get_row_group(number)?;
-        let rows = usize::try_from(group.metadata().num_rows())?;
+        let end = rows.end + usize::try_from(group.metadata().num_rows())?;
         // The range has no source.
         let positions =
             fields.iter().map(|(position, _)| *position).chain(markers.iter().map(|it| it.position));
-        let sources = positions.map(|at| (at < found.len()).then(|| group.get_column_reader(at)).transpose());
-        let mut sources = sources.collect::<Result<Vec<_>, _>>()?;
-        let (field_sources, marker_sources) = sources.split_at_mut(fields.len());
-        for first in (0..rows).step_by(step) {
-            let count = step.min(rows - first);
-            piece.resize(count * row_bytes, 0);
-            for (source, (position, Column { name, kind, range, .. })) in
-                field_sources.iter_mut().zip(&fields)
-            {
-                let mut cells = piece.chunks_mut(row_bytes).map(|record| &mut record[range.clone()]);
-                let kinds =
-                    (found.get(*position).and_then(|found| kind_of(found)).unwrap_or(Type::I64), *kind);
-                match source {
-                    Some(source) if is_whole_decimal(&found[*position]) => {
-                        parquet_cells::read(source, &found[*position], count, &mut |at, cell| match (
-                            cell,
-                            cells.next(),
-                        ) {
-                            (Cell::Integer(value), Some(cell)) => {
-                                narrow(value, *kind, cell).with_context(|| format!("row {}", first + at))
-                            }
-                            _ => bail!("row {} has a null, or too many digits", first + at),
-                        })
-                    }
-                    Some(ColumnReader::ByteArrayColumnReader(source)) => names::fill(source, first, cells),
-                    Some(ColumnReader::Int32ColumnReader(source)) => fill(source, kinds, first, cells),
-                    Some(ColumnReader::Int64ColumnReader(source)) => fill(source, kinds, first, cells),
-                    Some(ColumnReader::FloatColumnReader(source)) => fill(source, kinds, first, cells),
-                    Some(ColumnReader::DoubleColumnReader(source)) => fill(source, kinds, first, cells),
-                    Some(ColumnReader::FixedLenByteArrayColumnReader(source)) => {
-                        fill(source, kinds, first, cells)
-                    }
-                    Some(_) => bail!("column {name:?} is not of the type that the footer gives"),
-                    None => (rows_before..)
-                        .zip(cells)
-                        .try_for_each(|(row, cell)| narrow(in_range(row)?, *kind, cell)),
-                }
-                .with_context(|| format!("row group {number}, column {name:?}"))?;
-            }
-            if rows_before == 0 {
+        let sources = positions.map(|at| (at < width).then(|| ParquetColumn::new(&*group, at)).transpose());
+        let mut sources = sources.collect::<Result<Vec<_>>>()?;
+        while rows.end < end {
+            rows = rows.end..end.min(rows.end + step);
+            piece.resize(rows.len() * row_bytes, 0);
+            if rows.start == 0 {
                 placing.begin_section(&markers)?;
             }
-            for (number, (source, marker)) in marker_sources.iter_mut().zip(&markers).enumerate() {
-                let mut take = |at: usize, cell: Cell| {
-                    let row = rows_before + at;
-                    placing
-                        .take(number, row as u64, cell, &mut piece[at * row_bytes..])
-                        .with_context(|| format!("row {row}"))
-                };
-                match source {
-                    Some(source) => parquet_cells::read(source, &found[marker.position], count, &mut take)?,
-                    None => {
-                        (0..count).try_for_each(|at| take(at, Cell::Integer(in_range(rows_before + at)?)))?
+            for (index, source) in sources.iter_mut().enumerate() {
+                let mut records = rows.clone().zip(piece.chunks_mut(row_bytes));
+                let mut take = |cell: Cell| {
+                    let (row, record) = records.next().expect("there is a cell for each row");
+                    match fields.get(index) {
+                        Some((_, column)) => put(cell, column, &mut record[column.range.clone()])
+                            .with_context(|| format!("row {row}, column {:?}", column.name)),
+                        None => placing
+                            .take(index - fields.len(), row as u64, cell, record)
+                            .with_context(|| format!("row {row}")),
                     }
+                };
+                if let Some(source) = source {
+                    source.read(rows.len(), take)?;
+                } else {
+                    let range = range.as_ref().context("it is damaged")?;
+                    rows.clone().try_for_each(|row| take(Cell::Integer(range.at(row as i64))))?;
                 }
             }
-            rows_before += count;
             sink(&piece)?;
         }
     }
-    placing.end_section(rows_before as u64)
+    placing.end_section(rows.end as u64)
 }
 
-fn fill<'a, T: DataType>(
-    source: &mut ColumnReaderImpl<T>,
-    (found, kind): (Type, Type),
-    first_row: usize,
-    cells: impl ExactSizeIterator<Item = &'a mut [u8]>,
-) -> Result<()> {
-    use parquet::data_type::AsBytes;
-    let mut values = Vec::new();
-    let (rows, ..) = source.read_records(cells.len(), Some(&mut Vec::new()), None, &mut values)?;
-    ensure!(rows == cells.len(), "it ends too soon");
-    ensure!(values.len() == rows, "it has nulls");
-    for (row, (cell, value)) in (first_row..).zip(cells.zip(&values)) {
-        let bytes = value.as_bytes();
-        if found == kind && bytes.len() == cell.len() {
-            cell.copy_from_slice(bytes);
-        } else {
-            narrow(widen(found, bytes), kind, cell).with_context(|| format!("row {row}"))?;
-        }
+/// The cell is of a type that suits the column's field, which has this `place` in a record.
+#[inline(always)]
+fn put(cell: Cell, column: &Column, place: &mut [u8]) -> Result<()> {
+    match cell {
+        Cell::Integer(integer) => return narrow(integer, column.kind, place),
+        Cell::Single(float) => place.copy_from_slice(&float.to_le_bytes()),
+        Cell::Double(float) => place.copy_from_slice(&float.to_le_bytes()),
+        Cell::Text(name) if name.len() != place.len() => return names::put(name, place),
+        Cell::Text(bytes) => place.copy_from_slice(bytes),
+        Cell::Missing => bail!("it has nulls"),
+        _ => bail!("it has too many digits"),
     }
     Ok(())
 }

@@ -4,12 +4,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use farline_files::{Gap, Order};
+use farline_files::{Cell, Gap, Order};
 use roaring::RoaringTreemap;
 
-use super::index::{Cell, Index};
+use super::index::Index;
 use super::roles::{Claim, ID_BYTES, Ids, Marker, Origin, Wanted};
 
+#[derive(Default)]
 pub struct Placing {
     first_id: Option<u64>,
     is_order_known: bool,
@@ -30,18 +31,8 @@ pub struct Placing {
 
 impl Placing {
     pub fn new(wanted: &Wanted, order: &Order) -> Placing {
-        Placing {
-            first_id: if let Ids::From(first) = wanted.ids { Some(first) } else { None },
-            is_order_known: *order != Order::Unknown,
-            part: PathBuf::new(),
-            earlier_part: None,
-            rows_before_part: 0,
-            rows_before: 0,
-            first_markers: None,
-            indexes: Vec::new(),
-            earlier_ids: RoaringTreemap::new(),
-            ids: RoaringTreemap::new(),
-        }
+        let first_id = if let Ids::From(first) = wanted.ids { Some(first) } else { None };
+        Placing { first_id, is_order_known: *order != Order::Unknown, ..Placing::default() }
     }
 
     pub fn begin_part(&mut self, part: &Path) {

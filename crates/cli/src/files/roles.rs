@@ -55,8 +55,9 @@ pub struct Title {
 }
 
 /// What a file's metadata says that a column is.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub enum Origin {
+    #[default]
     Unsaid,
     Index,
     /// An index that the metadata alone holds.
@@ -89,7 +90,7 @@ impl Title {
 }
 
 /// A column that says, or may say, which record a row is.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Marker {
     pub position: usize,
     /// What `--id-column` calls it.
@@ -99,7 +100,7 @@ pub struct Marker {
 }
 
 /// How much such a column says.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub enum Claim {
     /// It gives the ids.
     Ids,
@@ -110,6 +111,7 @@ pub enum Claim {
     /// It must count the rows, as far as it has integers.
     Index,
     /// It says nothing, unless it has just the records' ids in another order.
+    #[default]
     Perhaps,
 }
 

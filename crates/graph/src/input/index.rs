@@ -1,12 +1,14 @@
 //! Tells whether the first of three columns that nothing names could be an index. Read as vertices, that would turn the
-//! targets into weights. An index names each row of a file once, however the rows were sorted or filtered. The sources
-//! of a large graph may differ for thousands of rows too, so the doubt stands until a row ends it.
+//! targets into weights. An index names each row of a file once, however the rows were sorted or filtered, or repeats
+//! with the next column, as `explode` leaves it. The sources of a large graph may differ for thousands of rows too, so the
+//! doubt stands until a row ends it.
 
 use anyhow::{Result, bail};
 use farline_files::is_number;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
+use super::names::Name;
 use super::outline::{Outline, Titles};
 use super::values::{ROWS_MIN, WAYS_OUT};
 use super::{Columns, Layout};
@@ -29,8 +31,8 @@ impl Verdict {
     pub fn accept(&self, rows: u64, wide: u64) -> Result<()> {
         match self {
             Self::MayBeAnIndex(place) if rows >= ROWS_MIN as u64 && 2 * wide > rows => bail!(
-                "{place}: the first column has another value in each row, so it may be an index, as pandas writes it; \
-                 {WAYS_OUT}"
+                "{place}: no value of the first column comes with two of the second, so it may be an index, as pandas \
+                 writes it; {WAYS_OUT}"
             ),
             _ => Ok(()),
         }
@@ -40,7 +42,8 @@ impl Verdict {
 /// The names in the first two columns of one file.
 #[derive(Default)]
 struct Seen {
-    sources: HashSet<Vec<u8>>,
+    /// Each with its target.
+    sources: HashMap<Vec<u8>, Name>,
     /// Only words, since an index and the vertices may well have the same numbers.
     targets: HashSet<Vec<u8>>,
 }
@@ -76,13 +79,13 @@ impl Watch {
         let Some(Seen { sources, targets }) = &mut self.seen else { return };
         let is_word = !is_number(target);
         if weight.is_some_and(|it| it.fract() != 0.0)
-            || sources.contains(source)
+            || sources.get(source).is_some_and(|earlier| earlier[..] != *target)
             || targets.contains(source)
-            || (is_word && sources.contains(target))
+            || (is_word && sources.contains_key(target))
         {
             self.end();
         } else if sources.len() < SOURCES_MAX {
-            sources.insert(source.to_vec());
+            sources.insert(source.to_vec(), Name::from_slice(target));
             targets.extend(is_word.then(|| target.to_vec()));
         }
     }

@@ -168,7 +168,7 @@ type ColumnReader = fn(File, &Path, Layout, &mut Rows, Check) -> Result<()>;
 fn column_reader(input: &mut impl BufRead, name: &Path) -> Result<Option<ColumnReader>> {
     Ok(match input.fill_buf().with_context(|| format!("cannot read {}", name.display()))? {
         start if start.starts_with(parquet::MAGIC) => Some(parquet::read),
-        start if start.starts_with(npy::MAGIC) => Some(npy::read),
+        start if start.starts_with(farline_files::NPY_MAGIC) => Some(npy::read),
         _ => None,
     })
 }

@@ -1,7 +1,7 @@
 //! Which names are one number. If all are whole, then `2`, `2.0`, `2,0` and `2e+00` are one vertex: pandas, R and NumPy
 //! write ids as their columns' types have it.
 
-use farline_files::{Inexact, Number, exact_integer, may_mark_thousands, with_point};
+use farline_files::{Inexact, exact_integer, may_mark_thousands, with_point};
 use serde::{Deserialize, Serialize};
 
 use super::names::{Name, is_integer};
@@ -76,8 +76,8 @@ fn readings(name: &[u8]) -> [Option<Name>; 2] {
 /// With neither a decimal mark nor a sign in its exponent, as in `12e3`, a name is more likely hexadecimal.
 pub fn of_float(name: &[u8]) -> Result<i128, Inexact> {
     match name {
-        _ if name.contains(&b',') => exact_integer(Number::Text(&with_point(name))),
-        [_, rest @ ..] if name.contains(&b'.') || rest.contains(&b'+') => exact_integer(Number::Text(name)),
+        _ if name.contains(&b',') => exact_integer(&with_point(name)),
+        [_, rest @ ..] if name.contains(&b'.') || rest.contains(&b'+') => exact_integer(name),
         _ => Err(Inexact::NoNumber),
     }
 }

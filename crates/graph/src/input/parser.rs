@@ -247,9 +247,8 @@ fn advise(dialect: &Dialect, row: &Row) -> String {
         }
         false => "",
     };
-    let index = if dialect.seems_numbered { ". Field 1 counts the rows, and may be no vertex" } else { "" };
     format!(
-        "{condition}give the numbers of the two vertices' columns, and of a weight's, with --columns{index}. Adjacency \
+        "{condition}give the numbers of the two vertices' columns, and of a weight's, with --columns. Adjacency \
          lists and matrices are not read"
     )
 }

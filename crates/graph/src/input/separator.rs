@@ -1,7 +1,7 @@
 //! Finds what separates an edge list's fields, from its first rows.
 
 use anyhow::{Result, bail};
-use farline_files::{BadQuote, Row, Separator, Splitter, is_number};
+use farline_files::{BadQuote, Row, Separator, Splitter, is_number, split_through_quotes};
 
 use super::remarks;
 use super::sample::Sample;
@@ -22,16 +22,7 @@ impl<'a> Reading<'a> {
             |text: &[u8]| splitter.split(remarks::strip(text, separator, *has_comments).0).cloned();
         let mut this = Self { separator, rows: Vec::new(), lines: Vec::new() };
         while let Some((number, first)) = rest.find(|(_, text)| !remarks::is_comment(text, *has_comments)) {
-            let (mut text, mut row) = (first.clone(), split(first));
-            while let Err(BadQuote::Open) = row
-                && let Some((_, more)) = rest.next()
-            {
-                text.push(b'\n');
-                text.extend(more);
-                if more.contains(&b'"') {
-                    row = split(&text);
-                }
-            }
+            let row = split_through_quotes(first, rest.by_ref().map(|(_, text)| &text[..]), &mut split);
             // The last row may go on beyond these lines.
             if this.rows.is_empty() || !matches!(row, Err(BadQuote::Open)) {
                 this.rows.push(row.unwrap_or_default());

@@ -319,6 +319,7 @@ fn a_first_column_with_no_title_holds_vertices_only_once_some_row_shows_that() {
         lines(200, |row| format!("e{},user{},{}\n", row * 7 % 211, row % 10, 10 + row / 20)),
         lines(3000, |row| format!("{},{},{}\n", row % 1500 * 7 % 1511, row % 97, row * row % 97)),
         format!("{gapped}7,100,\n"),
+        lines(90, |row| format!("{},{},{}\n", row / 3, 50 + row / 3 * 7 % 30, 50 + row * row % 31)),
     ] {
         assert!(edges(&text, "").unwrap_err().contains("--columns"), "{}", &text[..40]);
     }
@@ -329,7 +330,7 @@ fn a_first_column_with_no_title_holds_vertices_only_once_some_row_shows_that() {
     ];
     paths.into_iter().for_each(|line| _ = edges(&lines(50, line), "").unwrap());
     for text in [
-        format!("{gapped}1000,100,1\n"),
+        format!("{gapped}1000,101,1\n"),
         format!("{gapped}7,100,0.5\n"),
         format!("source,target,weight\n{gapped}"),
     ] {
