@@ -1,5 +1,6 @@
 //! The client's calls. Each gives up the GIL, and ends soon after a signal handler raises something.
 
+use crate::arrays::{Array, Bytes, Ids};
 use crate::board::SideDoor;
 use crate::callback::{call, call_back};
 use crate::errands::{Asking, Call, Errand, Errands, NoTurn, Step, awaiting_caller, carried};
@@ -8,17 +9,17 @@ use crate::feeding::{SetFeed, UpdateFeed};
 use crate::flights::{Flights, Read, UpdateArray, code};
 use crate::guarded::{Guarded, Interruption};
 use crate::inquiry::{Answers, Inquiry};
-use crate::pickling;
+use crate::pickling::{self, json};
 use crate::preparation::Preparation;
 use crate::read_array::ReadArray;
 use crate::receipt::Receipt;
 use crate::signals::listening;
 use crate::steps::{ArrayStep, Given, rows, whole};
-use crate::table::{Declarations, Fields, Table, schema};
+use crate::table::{Declaration, Fields, Table, schema};
 use crate::transaction;
 use farline::{Caller, Carried, Error, Options, Result};
 use farline_admin::{Admin, Progress};
-use numpy::{PyArray1, PyReadonlyArray1};
+use numpy::PyReadonlyArray1;
 use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -36,7 +37,7 @@ impl Snapshot {
     }
 
     fn __getnewargs__(&self) -> (String,) {
-        pickling::arguments(&self.0)
+        (json(self.0),)
     }
 }
 
@@ -114,7 +115,7 @@ impl Client {
     }
 
     /// Waits for what was submitted. That moves on while another thread has the client, so it may need no turn.
-    fn wait_until(&self, python: Python<'_>, is_over: impl Fn() -> bool + Sync) -> PyResult<()> {
+    pub fn wait_until(&self, python: Python<'_>, is_over: impl Fn() -> bool + Sync) -> PyResult<()> {
         let has_ended_meanwhile = || {
             self.side_door.collect();
             is_over()
@@ -182,10 +183,6 @@ pub fn duration(seconds: f64) -> PyResult<Duration> {
         .map_err(|_| InvalidError::new_err(format!("{seconds} is not a number of seconds to wait")))
 }
 
-fn json(report: impl serde::Serialize) -> String {
-    serde_json::to_string(&report).expect("a report is plain data")
-}
-
 pub fn steps<'a>(given: &'a [Given<'_>]) -> PyResult<Vec<ArrayStep<'a>>> {
     given.iter().map(ArrayStep::new).collect()
 }
@@ -219,14 +216,8 @@ impl Client {
         Ok(Client { connection: Arc::new(connection), view: None })
     }
 
-    #[getter]
-    fn owner(&self) -> &Py<PyAny> {
-        &self.connection.owner
-    }
-
-    #[getter]
-    fn cluster(&self) -> &str {
-        &self.connection.cluster
+    fn cluster(&self) -> (&str, &Py<PyAny>) {
+        (&self.connection.cluster, &self.owner)
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
@@ -307,7 +298,7 @@ impl Client {
         python: Python<'_>,
         receipt: &Receipt,
         name: &str,
-        declarations: Declarations,
+        declarations: Vec<Declaration>,
         record_count: u64,
         or_open: bool,
     ) -> PyResult<()> {
@@ -362,7 +353,7 @@ impl Client {
         &self,
         python: Python<'_>,
         snapshot: Option<&Snapshot>,
-        parts: Vec<(Bound<'_, Table>, PyReadonlyArray1<'_, u64>)>,
+        parts: Vec<(Bound<'_, Table>, Ids<'_>)>,
     ) -> PyResult<Read> {
         let parts = parts.iter().map(|(table, ids)| Ok((&table.get().0, ids.as_slice()?)));
         let parts = parts.collect::<PyResult<Vec<_>>>()?;
@@ -380,7 +371,7 @@ impl Client {
         python: Python<'_>,
         snapshot: Option<&Snapshot>,
         fields: &Fields,
-        ids: PyReadonlyArray1<'_, u64>,
+        ids: Ids<'_>,
     ) -> PyResult<Read> {
         let (at, ids) = (snapshot.map(|snapshot| snapshot.0), ids.as_slice()?.iter().copied());
         self.fly(python, |flights| {
@@ -388,15 +379,11 @@ impl Client {
         })
     }
 
-    fn await_read(&self, python: Python<'_>, read: &Read) -> PyResult<()> {
-        self.wait_until(python, || read.is_over())
-    }
-
     fn submit_sets(
         &self,
         python: Python<'_>,
         table: &Table,
-        ids: PyReadonlyArray1<'_, u64>,
+        ids: Ids<'_>,
         bounds: PyReadonlyArray1<'_, usize>,
     ) -> PyResult<ReadArray> {
         let (ids, bounds) = (ids.as_slice()?, bounds.as_slice()?);
@@ -404,7 +391,7 @@ impl Client {
             let mut feed = SetFeed::new(flights, &table.0, ids, bounds);
             let array = feed.array.clone();
             if carried().is_some() {
-                self.leave(feed.step(flights)?, || feed.into_owned());
+                self.leave(feed.step(flights)?, || feed);
             } else {
                 feed.run(flights)?;
             }
@@ -412,24 +399,18 @@ impl Client {
         })
     }
 
-    fn reserve(&self, python: Python<'_>, table: &Table, ids: PyReadonlyArray1<'_, u64>) -> PyResult<()> {
+    fn reserve(&self, python: Python<'_>, table: &Table, ids: Ids<'_>) -> PyResult<()> {
         let ids = ids.as_slice()?;
         self.call(python, |client| client.reserve(ids.iter().map(|&id| table.0.record(id))))
     }
 
-    fn await_sets(&self, python: Python<'_>, array: &ReadArray) -> PyResult<()> {
-        self.wait_until(python, || array.is_over())
-    }
-
-    /// With no steps, it only waits for an array that was submitted before.
     fn run_array(
         &self,
         python: Python<'_>,
         array: &UpdateArray,
-        given: Option<Vec<Given<'_>>>,
+        given: Vec<Given<'_>>,
         wait: bool,
     ) -> PyResult<()> {
-        let Some(given) = given else { return self.wait_until(python, || array.is_over()) };
         let steps = steps(&given)?;
         self.fly(python, |flights| {
             flights.submit_array(array, &rows(&steps))?;
@@ -481,7 +462,8 @@ impl Client {
     fn outcome(&self, python: Python<'_>, receipt: &Receipt, update: &UpdateId) -> PyResult<()> {
         self.change(python, receipt, |client| match update.0 {
             Knowledge::Lacking(update) => {
-                self.answers.take(update).unwrap_or_else(|| client.outcome(update).map(code))
+                let known = self.answers.lock().remove(&update);
+                known.unwrap_or_else(|| client.outcome(update).map(code))
             }
             Knowledge::Ended(code) => Ok(code),
         })
@@ -500,7 +482,7 @@ impl Client {
         preparation: &Preparation,
         table: &Table,
         first_id: u64,
-        bytes: PyReadonlyArray1<'_, u8>,
+        bytes: Bytes<'_>,
     ) -> PyResult<()> {
         let bytes = bytes.as_slice()?;
         self.change(python, receipt, |client| {
@@ -515,8 +497,8 @@ impl Client {
         receipt: &Receipt,
         preparation: &Preparation,
         fields: &Fields,
-        ids: PyReadonlyArray1<'_, u64>,
-        bytes: PyReadonlyArray1<'_, u8>,
+        ids: Ids<'_>,
+        bytes: Bytes<'_>,
     ) -> PyResult<()> {
         let rows = ids.as_slice()?.iter().copied().zip(bytes.as_slice()?.chunks(fields.0.row_bytes()));
         self.change(python, receipt, |client| {
@@ -526,9 +508,8 @@ impl Client {
         })
     }
 
-    fn lost_ids<'py>(&self, python: Python<'py>, table: &Table) -> PyResult<Bound<'py, PyArray1<u64>>> {
-        let ids = self.call(python, |client| client.lost_ids(&table.0).map(Vec::from_iter))?;
-        Ok(PyArray1::from_vec(python, ids))
+    fn lost_ids(&self, python: Python<'_>, table: &Table) -> PyResult<Array<u64>> {
+        self.call(python, |client| client.lost_ids(&table.0).map(Vec::from_iter).map(Array))
     }
 
     /// `sink` is given the count of all rows, and then the first id of a piece and its rows.
@@ -544,7 +525,7 @@ impl Client {
             let count = export.row_count();
             export.run(|ids, rows| {
                 call_back(|python| {
-                    let piece = (count, ids[0], PyArray1::from_slice(python, rows));
+                    let piece = (count, ids[0], Array(rows.to_vec()));
                     call(&sink, &piece.into_pyobject(python)?).map(drop)
                 })
                 .map_err(std::io::Error::other)

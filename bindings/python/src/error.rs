@@ -4,34 +4,41 @@ use farline::Error;
 use pyo3::prelude::*;
 use pyo3::{PyTypeInfo, import_exception};
 
+/// Imports each exception that is listed, with the error that it stands for and anything that it takes beside a message.
 macro_rules! exceptions {
-    ($($name:ident),*) => {
+    ($($name:ident $(for $error:pat $(=> $more:expr)?)?,)*) => {
         $(import_exception!(farline.errors, $name);)*
 
         pub fn look_up_exceptions(python: Python<'_>) {
             $($name::type_object(python);)*
         }
+
+        pub fn exception_like(error: &Error) -> PyErr {
+            match error {
+                $($($error => $name::new_err((error.to_string(), $($more)?)),)?)*
+            }
+        }
     };
 }
 
 exceptions!(
-    BusyError,
-    ConnectError,
-    FailedError,
     ForkedError,
-    GroupChangedError,
-    InvalidError,
-    LostError,
-    NoSuchTableError,
-    PartialError,
-    PausedError,
-    SnapshotTooOldError,
-    StoppingError,
-    TableExistsError,
-    TimedOutError,
-    TooLargeError,
-    UnknownError,
-    WentBackError
+    InvalidError for Error::Invalid(_),
+    NoSuchTableError for Error::NoSuchTable(_),
+    TableExistsError for Error::TableExists(_),
+    TooLargeError for Error::TooLarge(_),
+    BusyError for Error::Busy,
+    ConnectError for Error::Connect { .. },
+    TimedOutError for Error::TimedOut(_),
+    UnknownError for Error::Unknown { update, .. } => update.map(UpdateId::from),
+    GroupChangedError for Error::GroupChanged { is_partial } => *is_partial,
+    PausedError for Error::Paused,
+    StoppingError for Error::Stopping,
+    WentBackError for Error::WentBack { lost } => *lost,
+    PartialError for Error::Partial(_),
+    SnapshotTooOldError for Error::SnapshotTooOld,
+    LostError for Error::Lost { .. },
+    FailedError for _,
 );
 
 /// Names an update whose outcome was unknown, to the client that sent it.
@@ -65,28 +72,6 @@ pub fn exception(error: Error) -> PyErr {
         // It carries an exception of the caller's own through the client.
         Error::Io(error) => error.into(),
         other => exception_like(&other),
-    }
-}
-
-pub fn exception_like(error: &Error) -> PyErr {
-    let message = error.to_string();
-    match error {
-        Error::Invalid(_) => InvalidError::new_err(message),
-        Error::NoSuchTable(_) => NoSuchTableError::new_err(message),
-        Error::TableExists(_) => TableExistsError::new_err(message),
-        Error::TooLarge(_) => TooLargeError::new_err(message),
-        Error::Busy => BusyError::new_err(message),
-        Error::Connect { .. } => ConnectError::new_err(message),
-        Error::TimedOut(_) => TimedOutError::new_err(message),
-        Error::Unknown { update, .. } => UnknownError::new_err((message, update.map(UpdateId::from))),
-        Error::GroupChanged { is_partial } => GroupChangedError::new_err((message, *is_partial)),
-        Error::Paused => PausedError::new_err(message),
-        Error::Stopping => StoppingError::new_err(message),
-        Error::WentBack { lost } => WentBackError::new_err((message, *lost)),
-        Error::Partial(_) => PartialError::new_err(message),
-        Error::SnapshotTooOld => SnapshotTooOldError::new_err(message),
-        Error::Lost { .. } => LostError::new_err(message),
-        _ => FailedError::new_err(message),
     }
 }
 

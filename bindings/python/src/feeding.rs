@@ -4,7 +4,6 @@ use crate::errands::{Errand, Step, carried};
 use crate::flights::{Flights, UpdateArray};
 use crate::read_array::ReadArray;
 use farline::{Caller, Deadline, Error, Feed, Result, Table};
-use std::borrow::Cow;
 use std::time::Duration;
 
 /// An array of reads is submitted in pieces of this many sets, with at most two in flight.
@@ -30,19 +29,19 @@ impl Errand for UpdateFeed {
     }
 }
 
-pub struct SetFeed<'a> {
+pub struct SetFeed {
     pub array: ReadArray,
     table: Table,
-    ids: Cow<'a, [u64]>,
+    ids: Vec<u64>,
     /// Where each set begins in `ids`, and the last ends.
-    bounds: Cow<'a, [usize]>,
+    bounds: Vec<usize>,
     submitted: usize,
     deadline: Deadline,
     is_awaited: bool,
 }
 
-impl<'a> SetFeed<'a> {
-    pub fn new(flights: &mut Flights, table: &Table, ids: &'a [u64], bounds: &'a [usize]) -> SetFeed<'a> {
+impl SetFeed {
+    pub fn new(flights: &mut Flights, table: &Table, ids: &[u64], bounds: &[usize]) -> SetFeed {
         let count = bounds.len() - 1;
         SetFeed {
             array: ReadArray::new(flights.take_tags(count), count),
@@ -52,18 +51,6 @@ impl<'a> SetFeed<'a> {
             submitted: 0,
             deadline: flights.client.call_deadline(),
             is_awaited: carried().is_some(),
-        }
-    }
-
-    pub fn into_owned(self) -> SetFeed<'static> {
-        SetFeed {
-            ids: self.ids.into_owned().into(),
-            bounds: self.bounds.into_owned().into(),
-            array: self.array,
-            table: self.table,
-            submitted: self.submitted,
-            deadline: self.deadline,
-            is_awaited: self.is_awaited,
         }
     }
 
@@ -79,7 +66,7 @@ impl<'a> SetFeed<'a> {
     }
 }
 
-impl Errand for SetFeed<'_> {
+impl Errand for SetFeed {
     fn step(&mut self, flights: &mut Flights) -> Result<Step> {
         let (mut board, SetFeed { table, ids, bounds, .. }) = (flights.board.lock(), &*self);
         let (count, sets) = (bounds.len() - 1, self.array.0.lock());

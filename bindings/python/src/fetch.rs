@@ -1,7 +1,7 @@
 //! Where a fetch-and-add leaves its values for Python.
 
+use crate::arrays::Array;
 use farline::{Receipt, Receipts, Untyped};
-use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
@@ -38,13 +38,13 @@ impl Fetch {
     }
 
     /// The values' bytes, and for each whether it is blank.
-    fn values<'py>(&self, python: Python<'py>) -> (Bound<'py, PyArray1<u8>>, Bound<'py, PyArray1<bool>>) {
+    fn values(&self) -> (Array<u8>, Array<bool>) {
         let receipts = self.0.lock().receipts();
         let (mut bytes, mut are_blank) = (Vec::new(), Vec::new());
         for receipt in receipts {
             are_blank.push(receipt.bytes().map(|value| bytes.extend(value)).is_none());
             bytes.resize(are_blank.len() * receipt.value_bytes(), 0);
         }
-        (PyArray1::from_vec(python, bytes), PyArray1::from_vec(python, are_blank))
+        (Array(bytes), Array(are_blank))
     }
 }

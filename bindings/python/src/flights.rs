@@ -1,14 +1,14 @@
 //! Reads and arrays of updates that are in flight.
 
+use crate::arrays::{Array, indexes};
 use crate::board::Board;
-use crate::client::Snapshot;
+use crate::client::{Client, Snapshot};
 use crate::errands::Step;
 use crate::error::{UpdateId, exception, exception_like};
-use crate::read_array::{concatenate, indexes};
+use crate::read_array::concatenate;
 use crate::steps::{ArrayStep, whole};
 use crate::table::Fields;
 use farline::{Error, Feed, Outcome, Records, Result, Updates};
-use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use std::ops::Range;
@@ -52,19 +52,18 @@ impl Read {
         self.0.get().is_some()
     }
 
+    fn wait(&self, python: Python<'_>, client: &Client) -> PyResult<()> {
+        client.wait_until(python, || self.is_over())
+    }
+
     /// The records from `start` up to `end`, which are of one table.
-    fn bytes<'py>(
-        &self,
-        python: Python<'py>,
-        start: usize,
-        end: usize,
-    ) -> PyResult<Bound<'py, PyArray1<u8>>> {
+    fn bytes(&self, python: Python<'_>, start: usize, end: usize) -> PyResult<Array<u8>> {
         let records = self.records()?;
         copied(python, end - start, || Ok(concatenate([(records, start..end)].into_iter())))
     }
 
     /// A row of these fields for each record.
-    fn rows<'py>(&self, python: Python<'py>, fields: &Fields) -> PyResult<Bound<'py, PyArray1<u8>>> {
+    fn rows(&self, python: Python<'_>, fields: &Fields) -> PyResult<Array<u8>> {
         let (records, mut rows) = (self.records()?, Vec::new());
         copied(python, records.len(), || {
             fields.0.append_rows(records, 0..records.len(), &mut rows).map(|()| rows)
@@ -81,9 +80,9 @@ fn copied(
     python: Python<'_>,
     count: usize,
     copy: impl FnOnce() -> Result<Vec<u8>> + Send,
-) -> PyResult<Bound<'_, PyArray1<u8>>> {
+) -> PyResult<Array<u8>> {
     let bytes = if count <= COPIED_WITH_GIL_MAX { copy() } else { python.detach(copy) };
-    Ok(PyArray1::from_vec(python, bytes.map_err(exception)?))
+    Ok(Array(bytes.map_err(exception)?))
 }
 
 /// An array of updates, each atomic on its own.
@@ -168,6 +167,10 @@ impl UpdateArray {
         outcomes.in_flight == 0 && !outcomes.is_fed()
     }
 
+    fn wait(&self, python: Python<'_>, client: &Client) -> PyResult<()> {
+        client.wait_until(python, || self.is_over())
+    }
+
     fn call_off(&self) {
         self.0.lock().is_called_off = true;
     }
@@ -176,17 +179,14 @@ impl UpdateArray {
         self.0.lock().has_begun
     }
 
-    fn codes<'py>(&self, python: Python<'py>) -> Bound<'py, PyArray1<i32>> {
-        let codes = self.0.lock().codes.clone();
-        PyArray1::from_vec(python, codes)
+    fn codes(&self) -> Array<i32> {
+        Array(self.0.lock().codes.clone())
     }
 
-    fn take<'py>(&self, python: Python<'py>) -> (Bound<'py, PyArray1<isize>>, Bound<'py, PyArray1<i32>>) {
+    fn take(&self) -> (Array<isize>, Array<i32>) {
         let mut outcomes = self.0.lock();
         let rows = std::mem::take(&mut outcomes.fresh);
-        let codes = rows.iter().map(|&row| outcomes.codes[row]).collect();
-        drop(outcomes);
-        (indexes(python, rows), PyArray1::from_vec(python, codes))
+        (indexes(&rows), Array(rows.iter().map(|&row| outcomes.codes[row]).collect()))
     }
 
     fn unknown(&self) -> Vec<(usize, UpdateId)> {

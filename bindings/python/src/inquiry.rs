@@ -13,14 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 /// The answers that no caller has had: each an outcome's code, or the error that says that only a part has happened.
-#[derive(Clone, Default)]
-pub struct Answers(Arc<Mutex<BTreeMap<UpdateId, Result<i32>>>>);
-
-impl Answers {
-    pub fn take(&self, update: UpdateId) -> Option<Result<i32>> {
-        self.0.lock().remove(&update)
-    }
-}
+pub type Answers = Arc<Mutex<BTreeMap<UpdateId, Result<i32>>>>;
 
 fn copy(answer: &Result<i32>) -> Result<i32> {
     answer.as_ref().copied().map_err(|error| match error {
@@ -66,7 +59,7 @@ impl Inquiry {
     fn take(&self) -> PyResult<i32> {
         let ending = self.ending.get().expect("it is waited for first");
         if let Some(update) = self.update.filter(|_| !matches!(ending, Err(Error::Unknown { .. }))) {
-            self.answers.take(update);
+            self.answers.lock().remove(&update);
         }
         ending.as_ref().copied().map_err(exception_like)
     }
@@ -75,7 +68,7 @@ impl Inquiry {
 impl Errand for Inquiry {
     fn step(&mut self, flights: &mut Flights) -> Result<Step> {
         let Some(update) = self.update.filter(|_| !self.is_over()) else { return Ok(Step::Over) };
-        let (client, known) = (&mut flights.client, self.answers.0.lock().get(&update).map(copy));
+        let (client, known) = (&mut flights.client, self.answers.lock().get(&update).map(copy));
         let answer = match known {
             Some(answer) => answer,
             None if !client.is_decided(update) => return Ok(Step::Waits),
@@ -85,7 +78,7 @@ impl Errand for Inquiry {
                 client.call_as(self.caller);
                 let answer = client.outcome(update).map(code);
                 if !matches!(answer, Err(Error::Unknown { .. })) {
-                    self.answers.0.lock().insert(update, copy(&answer));
+                    self.answers.lock().insert(update, copy(&answer));
                 }
                 answer
             }

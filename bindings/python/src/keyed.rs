@@ -1,28 +1,14 @@
 //! Keyed tables, on packed keys. Each call goes through a client, and so takes its turn and obeys its fence.
 
+use crate::arrays::{Array, Bytes, Ids};
 use crate::client::Client;
 use crate::receipt::Receipt;
-use crate::table::{Declarations, Fields, Table, format, schema};
-use farline_keyed::Packed;
-use numpy::{Element, PyArray1, PyReadonlyArray1};
+use crate::table::{Declaration, Fields, Table, format, kind, schema};
+use farline_keyed::{KeyedTable as Keyed, Packed};
 use pyo3::prelude::*;
-use std::convert::Infallible;
 
 #[pyclass(frozen, module = "farline._native")]
-pub struct KeyedTable(farline_keyed::KeyedTable);
-
-/// Becomes an array once the GIL is back.
-struct Array<T>(Vec<T>);
-
-impl<'py, T: Element> IntoPyObject<'py> for Array<T> {
-    type Target = PyArray1<T>;
-    type Output = Bound<'py, PyArray1<T>>;
-    type Error = Infallible;
-
-    fn into_pyobject(self, python: Python<'py>) -> Result<Self::Output, Infallible> {
-        Ok(PyArray1::from_vec(python, self.0))
-    }
-}
+pub struct KeyedTable(Keyed);
 
 fn signed(ids: impl IntoIterator<Item = impl Into<Option<u64>>>) -> Array<i64> {
     Array(ids.into_iter().map(|id| id.into().map_or(-1, u64::cast_signed)).collect())
@@ -36,23 +22,18 @@ impl KeyedTable {
         client: &Client,
         receipt: &Receipt,
         name: &str,
-        key: String,
-        declarations: Declarations,
+        key: &str,
+        declarations: Vec<Declaration>,
         or_open: bool,
     ) -> PyResult<()> {
-        let key = schema((vec![("key".into(), key, false)], Vec::new()))?;
-        let (key, schema) = (key.fields().next().expect("it has one").0.kind, schema(declarations)?);
-        let make = if or_open {
-            farline_keyed::KeyedTable::open_or_create
-        } else {
-            farline_keyed::KeyedTable::create
-        };
+        let (key, schema) = (kind("key", key)?, schema(declarations)?);
+        let make = if or_open { Keyed::open_or_create } else { Keyed::create };
         client.change(python, receipt, |client| make(client, name, key, &schema).map(KeyedTable))
     }
 
     #[staticmethod]
     fn open(python: Python<'_>, client: &Client, name: &str) -> PyResult<KeyedTable> {
-        client.call(python, |client| farline_keyed::KeyedTable::open(client, name).map(KeyedTable))
+        client.call(python, |client| Keyed::open(client, name).map(KeyedTable))
     }
 
     fn name(&self) -> &str {
@@ -84,8 +65,8 @@ impl KeyedTable {
         python: Python<'_>,
         client: &Client,
         receipt: &Receipt,
-        keys: PyReadonlyArray1<u8>,
-        records: Option<PyReadonlyArray1<u8>>,
+        keys: Bytes<'_>,
+        records: Option<Bytes<'_>>,
     ) -> PyResult<()> {
         let (keys, records) = (keys.as_slice()?, records.as_ref().map(|it| it.as_slice()).transpose()?);
         client.change(python, receipt, |client| {
@@ -98,18 +79,18 @@ impl KeyedTable {
         python: Python<'_>,
         client: &Client,
         receipt: &Receipt,
-        keys: PyReadonlyArray1<u8>,
+        keys: Bytes<'_>,
     ) -> PyResult<()> {
         let keys = Packed(keys.as_slice()?);
         client.change(python, receipt, |client| self.0.delete(client, &keys).map(signed))
     }
 
-    fn find(&self, python: Python<'_>, client: &Client, keys: PyReadonlyArray1<u8>) -> PyResult<Array<i64>> {
+    fn find(&self, python: Python<'_>, client: &Client, keys: Bytes<'_>) -> PyResult<Array<i64>> {
         let keys = Packed(keys.as_slice()?);
         client.call(python, |client| self.0.find(client, &keys).map(signed))
     }
 
-    fn keys(&self, python: Python<'_>, client: &Client, ids: PyReadonlyArray1<u64>) -> PyResult<Array<u8>> {
+    fn keys(&self, python: Python<'_>, client: &Client, ids: Ids<'_>) -> PyResult<Array<u8>> {
         let ids = ids.as_slice()?;
         client.call(python, |client| self.0.keys(client, ids).map(|found| Array(found.keys)))
     }

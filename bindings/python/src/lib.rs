@@ -2,6 +2,7 @@
 //!
 //! The package in `python/farline` checks dtypes and lengths, and is all that users see.
 
+mod arrays;
 mod board;
 mod callback;
 mod client;
@@ -16,7 +17,6 @@ mod inquiry;
 mod keyed;
 mod local;
 mod lookups;
-mod numbers;
 mod pickling;
 mod preparation;
 mod read_array;
@@ -25,7 +25,6 @@ mod signals;
 mod steps;
 mod table;
 mod transaction;
-mod turn;
 
 use pyo3::prelude::*;
 
@@ -42,13 +41,11 @@ mod _native {
         inquiry::Inquiry,
         keyed::KeyedTable,
         local::LocalCluster,
-        numbers::are_exact,
         preparation::Preparation,
         read_array::ReadArray,
         receipt::Receipt,
         table::{Field, Fields, Table},
         transaction::Transaction,
-        turn::{set_turn_holder, turn_holder},
     };
 
     #[pymodule_init]

@@ -1,12 +1,11 @@
-//! Handles as text, for another process. They name a table or a state, and give no access to it.
+//! Reports as text, and handles for another process. Those name a table or a state, and give no access to it.
 
 use crate::error::InvalidError;
 use pyo3::prelude::*;
 use serde::{Serialize, de::DeserializeOwned};
 
-/// The arguments from which a class makes the same handle again.
-pub fn arguments(handle: &impl Serialize) -> (String,) {
-    (serde_json::to_string(handle).expect("a handle is plain data"),)
+pub fn json(value: impl Serialize) -> String {
+    serde_json::to_string(&value).expect("it is plain data")
 }
 
 pub fn handle<T: DeserializeOwned>(text: &str) -> PyResult<T> {

@@ -1,8 +1,9 @@
 //! Many read sets of one table that are in flight, each from one committed state.
 
+use crate::arrays::{Array, indexes};
+use crate::client::Client;
 use crate::error::exception_like;
 use farline::{Error, Records, Result};
-use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 #[derive(Clone)]
 pub struct ReadArray(pub Arc<Mutex<Sets>>);
 
+#[derive(Default)]
 pub struct Sets {
     pub first_tag: u64,
     /// Whether more are to be submitted.
@@ -34,14 +36,8 @@ impl Sets {
 
 impl ReadArray {
     pub fn new(first_tag: u64, rows: usize) -> ReadArray {
-        ReadArray(Arc::new(Mutex::new(Sets {
-            first_tag,
-            is_fed: rows > 0,
-            found: vec![None; rows],
-            in_flight: 0,
-            fresh: Vec::new(),
-            failure: None,
-        })))
+        let sets = Sets { first_tag, is_fed: rows > 0, found: vec![None; rows], ..Sets::default() };
+        ReadArray(Arc::new(Mutex::new(sets)))
     }
 
     pub fn end_read(&self, tag: u64, result: Result<Records>) {
@@ -65,26 +61,26 @@ impl ReadArray {
         sets.in_flight == 0 && !sets.is_fed
     }
 
+    fn wait(&self, python: Python<'_>, client: &Client) -> PyResult<()> {
+        client.wait_until(python, || self.is_over())
+    }
+
     pub fn call_off(&self) {
         self.0.lock().is_fed = false;
     }
 
-    fn bytes<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyArray1<u8>>> {
+    fn bytes(&self) -> PyResult<Array<u8>> {
         let sets = self.0.lock();
-        let bytes = sets.failure.as_ref().map_or_else(
-            || Ok(concatenate(sets.found.iter().flatten().map(all_of))),
-            |it| Err(exception_like(it)),
-        );
-        drop(sets);
-        Ok(PyArray1::from_vec(python, bytes?))
+        match &sets.failure {
+            Some(failure) => Err(exception_like(failure)),
+            None => Ok(Array(concatenate(sets.found.iter().flatten().map(all_of)))),
+        }
     }
 
-    fn take<'py>(&self, python: Python<'py>) -> (Bound<'py, PyArray1<isize>>, Bound<'py, PyArray1<u8>>) {
+    fn take(&self) -> (Array<isize>, Array<u8>) {
         let mut sets = self.0.lock();
         let rows = std::mem::take(&mut sets.fresh);
-        let bytes = concatenate(rows.iter().flat_map(|&row| &sets.found[row]).map(all_of));
-        drop(sets);
-        (indexes(python, rows), PyArray1::from_vec(python, bytes))
+        (indexes(&rows), Array(concatenate(rows.iter().flat_map(|&row| &sets.found[row]).map(all_of))))
     }
 }
 
@@ -99,8 +95,4 @@ pub fn concatenate<'a>(parts: impl Iterator<Item = (&'a Records, Range<usize>)> 
     let mut bytes = Vec::with_capacity(sizes.sum());
     parts.flat_map(|(records, range)| records.pieces(range)).for_each(|piece| bytes.extend_from_slice(piece));
     bytes
-}
-
-pub fn indexes(python: Python<'_>, rows: Vec<usize>) -> Bound<'_, PyArray1<isize>> {
-    PyArray1::from_iter(python, rows.into_iter().map(usize::cast_signed))
 }

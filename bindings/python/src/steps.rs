@@ -1,5 +1,6 @@
 //! The conditions and changes of `farline.Update`, each with an array of ids and one of values.
 
+use crate::arrays::{Bytes, Ids};
 use crate::error::InvalidError;
 use crate::fetch::{Fetch, Kept};
 use crate::table::Field;
@@ -8,13 +9,8 @@ use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
 
 /// An action, a field, the ids, the values' bytes, and how many of those each row takes if that varies.
-pub type Given<'py> = (
-    GivenAction<'py>,
-    Bound<'py, Field>,
-    PyReadonlyArray1<'py, u64>,
-    PyReadonlyArray1<'py, u8>,
-    Option<PyReadonlyArray1<'py, usize>>,
-);
+pub type Given<'py> =
+    (GivenAction<'py>, Bound<'py, Field>, Ids<'py>, Bytes<'py>, Option<PyReadonlyArray1<'py, usize>>);
 
 /// The name of an action, or for a fetch-and-add where it is to leave its values.
 #[derive(FromPyObject)]
@@ -104,10 +100,6 @@ impl<'a> ArrayStep<'a> {
         }
     }
 
-    fn as_one(&self) -> Update {
-        rows(std::slice::from_ref(self)).as_one()
-    }
-
     /// A transaction has no conditions but what it has read.
     pub fn change(&self, transaction: &mut farline::Transaction<'_>) {
         let mut receipts = Vec::new();
@@ -129,7 +121,7 @@ impl<'a> ArrayStep<'a> {
 
 /// All of them as one update.
 pub fn whole(steps: &[ArrayStep<'_>]) -> Update {
-    let mut parts = steps.iter().map(ArrayStep::as_one);
+    let mut parts = steps.iter().map(|step| rows(std::slice::from_ref(step)).as_one());
     let mut update = parts.next().unwrap_or_default();
     parts.for_each(|part| _ = update.append(&part));
     update

@@ -5,48 +5,29 @@ use crate::pickling;
 use farline::{FieldSpec, Schema, Type, Untyped};
 use pyo3::prelude::*;
 
-/// A field's name, its NumPy type such as `<u8`, and whether it is a counter.
-pub type Declaration = (String, String, bool);
-/// Those of a table, and the names of the counters that are bounded.
-pub type Declarations = (Vec<Declaration>, Vec<String>);
+/// A field's name, its NumPy type such as `<u8`, whether it is a counter, and whether that is bounded.
+pub type Declaration = (String, String, bool, bool);
 
-const NUMBERS: [(Type, &str); 10] = [
-    (Type::U8, "|u1"),
-    (Type::U16, "<u2"),
-    (Type::U32, "<u4"),
-    (Type::U64, "<u8"),
-    (Type::I8, "|i1"),
-    (Type::I16, "<i2"),
-    (Type::I32, "<i4"),
-    (Type::I64, "<i8"),
-    (Type::F32, "<f4"),
-    (Type::F64, "<f8"),
-];
+pub fn kind(name: &str, format: &str) -> PyResult<Type> {
+    let number = Type::NUMBERS.into_iter().find(|&kind| self::format(kind) == format);
+    number.or_else(|| format.strip_prefix("|S")?.parse().ok().map(Type::Bytes)).ok_or_else(|| {
+        InvalidError::new_err(format!(
+            "field {name:?} is {format}, but a field holds one little-endian integer, float32, float64, or bytes such as S16"
+        ))
+    })
+}
 
-pub fn schema((declarations, bounded): Declarations) -> PyResult<Schema> {
-    declarations.into_iter().try_fold(Schema::new(), |schema, (name, format, counter)| {
-        let number = NUMBERS.iter().find(|(_, known)| *known == format).map(|&(kind, _)| kind);
-        let Some(kind) = number.or_else(|| format.strip_prefix("|S")?.parse().ok().map(Type::Bytes)) else {
-            return Err(InvalidError::new_err(format!(
-                "field {name:?} is {format}, but a field holds one little-endian integer, float32, \
-                 float64, or bytes such as S16"
-            )));
-        };
-        let is_bounded = bounded.contains(&name);
-        Ok(schema.with_any(FieldSpec { name, kind, counter }, is_bounded))
+pub fn schema(declarations: Vec<Declaration>) -> PyResult<Schema> {
+    declarations.into_iter().try_fold(Schema::new(), |schema, (name, format, counter, is_bounded)| {
+        Ok(schema.with_any(FieldSpec { kind: kind(&name, &format)?, name, counter }, is_bounded))
     })
 }
 
 pub fn format(kind: Type) -> String {
-    let number = NUMBERS.iter().find(|(known, _)| *known == kind);
-    number.map_or_else(|| format!("|S{}", kind.bytes()), |&(_, format)| format.into())
-}
-
-fn declarations(schema: &Schema) -> Vec<(Declaration, usize)> {
-    schema
-        .fields()
-        .map(|(spec, offset)| ((spec.name.clone(), format(spec.kind), spec.counter), offset))
-        .collect()
+    match (kind, kind.bytes()) {
+        (Type::Bytes(_), bytes) => format!("|S{bytes}"),
+        (_, bytes) => format!("{}{}{bytes}", if bytes == 1 { '|' } else { '<' }, &kind.to_string()[..1]),
+    }
 }
 
 #[pyclass(frozen, module = "farline._native")]
@@ -60,7 +41,7 @@ impl Table {
     }
 
     fn __getnewargs__(&self) -> (String,) {
-        pickling::arguments(&self.0)
+        (pickling::json(&self.0),)
     }
 
     fn name(&self) -> &str {
@@ -71,17 +52,8 @@ impl Table {
         self.0.record_count()
     }
 
-    fn record_bytes(&self) -> usize {
-        self.0.record_bytes()
-    }
-
-    /// Each with its offset.
-    fn declarations(&self) -> Vec<(Declaration, usize)> {
-        declarations(self.0.schema())
-    }
-
-    fn bounded(&self) -> Vec<&str> {
-        self.0.schema().bounded_fields().map(|(spec, _)| spec.name.as_str()).collect()
+    fn all_fields(&self) -> Fields {
+        Fields(self.0.all_fields())
     }
 
     fn select(&self, names: Vec<String>) -> PyResult<Fields> {
@@ -107,6 +79,8 @@ impl Fields {
 
     /// Each with its offset in a row.
     fn declarations(&self) -> Vec<(Declaration, usize)> {
-        declarations(self.0.schema())
+        let is_bounded = |name: &str| self.0.schema().bounded_fields().any(|(it, _)| it.name == name);
+        let declare = |it: &FieldSpec| (it.name.clone(), format(it.kind), it.counter, is_bounded(&it.name));
+        self.0.schema().fields().map(|(spec, offset)| (declare(spec), offset)).collect()
     }
 }

@@ -1,12 +1,12 @@
 //! The transaction closure. Python may keep the object that it is handed, so that object holds only a
 //! number, and the Rust transaction is lent to the thread for as long as the closure runs.
 
+use crate::arrays::{Array, Ids};
 use crate::callback::{attach, call, call_back, refuse_child_of};
 use crate::error::{InvalidError, exception, from_callback};
 use crate::guarded::Interruption;
 use crate::steps::{ArrayStep, Given};
 use crate::table::{Field, Table};
-use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::prelude::*;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -66,30 +66,20 @@ impl Transaction {
 
 #[pymethods]
 impl Transaction {
-    fn fetch(&self, python: Python<'_>, table: &Table, ids: PyReadonlyArray1<'_, u64>) -> PyResult<()> {
+    fn fetch(&self, python: Python<'_>, table: &Table, ids: Ids<'_>) -> PyResult<()> {
         let ids = ids.as_slice()?;
         self.with(python, |transaction| transaction.fetch(ids.iter().map(|&id| table.0.record(id))))
     }
 
-    fn get<'py>(
-        &self,
-        python: Python<'py>,
-        field: &Field,
-        ids: PyReadonlyArray1<'_, u64>,
-        checked: bool,
-    ) -> PyResult<Bound<'py, PyArray1<u8>>> {
+    fn get(&self, python: Python<'_>, field: &Field, ids: Ids<'_>, checked: bool) -> PyResult<Array<u8>> {
         let (ids, mut bytes) = (ids.as_slice()?, Vec::new());
-        self.with(python, |transaction| {
-            ids.iter().try_for_each(|&id| {
-                let value = if checked {
-                    transaction.get(id, field.0)
-                } else {
-                    transaction.get_unchecked(id, field.0)
-                };
-                value.map(|value| bytes.extend_from_slice(value))
-            })
-        })?;
-        Ok(PyArray1::from_vec(python, bytes))
+        let mut get = |transaction: &mut farline::Transaction<'_>, id| {
+            let value =
+                if checked { transaction.get(id, field.0) } else { transaction.get_unchecked(id, field.0) };
+            value.map(|value| bytes.extend_from_slice(value))
+        };
+        self.with(python, |transaction| ids.iter().try_for_each(|&id| get(transaction, id)))?;
+        Ok(Array(bytes))
     }
 
     fn change(&self, python: Python<'_>, given: Given<'_>) -> PyResult<()> {

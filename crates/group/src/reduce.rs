@@ -95,15 +95,10 @@ impl Group {
         operation: Operation,
     ) -> Result<Option<Vec<T>>> {
         self.together(client, |session, client| {
-            if_alike(session.reduce_numbers(client, values, shape, operation))
-        })
-    }
-
-    /// For the bindings: has the others' [`all_reduce_if_alike`](Self::all_reduce_if_alike) return `None`.
-    #[doc(hidden)]
-    pub fn differ(&mut self, client: &mut Client) -> Result<()> {
-        self.together(client, |session, client| {
-            if_alike(session.barrier(client, call("differ", ()))).map(drop)
+            match session.reduce_numbers(client, values, shape, operation) {
+                Err(Error::Invalid(reason)) if reason == DIFFERENT_CALLS => Ok(None),
+                other => other.map(Some),
+            }
         })
     }
 
@@ -126,13 +121,6 @@ impl Group {
         value: T,
     ) -> Result<Vec<T>> {
         self.together(client, |session, client| session.gather(client, call("gather", ()), value))
-    }
-}
-
-fn if_alike<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(Error::Invalid(reason)) if reason == DIFFERENT_CALLS => Ok(None),
-        other => other.map(Some),
     }
 }
 

@@ -3,13 +3,13 @@
 NumPy would round, wrap or cut a value to make it fit. Here that is an error.
 """
 
+import operator
 from functools import cache
-from typing import Any
+from typing import Any, SupportsIndex
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _native
 from ._given import Array, converted_items, flat
 from .errors import InvalidError
 
@@ -34,14 +34,18 @@ def check_integers(array: Array, low: int, high: int, what: str) -> None:
     raise InvalidError(f"{what} must be from {low} to {high}, but item {worst} is {array.flat[worst]}")
 
 
+def whole(number: SupportsIndex, what: str, bits: int = 32) -> int:
+    if not isinstance(number, SupportsIndex) or not 0 <= operator.index(number) < 2**bits:
+        raise InvalidError(f"{what} must be a whole number from 0 to {2**bits - 1}, not {number!r}")
+    return operator.index(number)
+
+
 def are_whole(array: Array) -> bool:
     """Whether each number surely stands for one integer, as it must in a file."""
     if array.dtype.kind != "f":
         return True
-    digits = np.finfo(array.dtype).nmant + 1
-    with np.errstate(over="ignore"):
-        doubles = np.require(array, np.float64, "A")
-    return _native.are_exact(doubles, digits) and bool((doubles == array).all())
+    exact = 2.0 ** min(np.finfo(array.dtype).nmant + 1, 53)
+    return bool(((array == np.trunc(array)) & (abs(array) < exact)).all())
 
 
 def lengths(given: ArrayLike, items: int) -> NDArray[np.uintp]:
@@ -113,6 +117,4 @@ def declarations(dtype: np.dtype[Any]) -> list[tuple[str, str]]:
 
 
 def raw(array: Array) -> NDArray[np.uint8]:
-    if array.flags.c_contiguous:
-        return array.reshape(-1).view(np.uint8)
-    return np.ascontiguousarray(array).view(np.uint8)
+    return np.ascontiguousarray(array).reshape(-1).view(np.uint8)

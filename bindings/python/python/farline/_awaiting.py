@@ -24,21 +24,18 @@ T = TypeVar("T")
 
 class PendingInquiry(Pending):
     def __init__(self, client: _native.Client, update: _native.UpdateId) -> None:
-        self._client, self.inquiry = client, client.inquire(update)
+        self._client, self._flight = client, client.inquire(update)
 
     def _call_off(self) -> None:
-        self.inquiry.call_off()
-
-    def _has_ended(self) -> bool:
-        return self.inquiry.is_over()
+        self._flight.call_off()
 
 
 def account_of_one(pending: PendingUpdates, finish: Callable[[int], object]) -> Error:
     """What became of a whole update whose task was cancelled."""
-    if (code := int(pending._array.codes()[0])) >= COMMITTED:
+    if (code := int(pending._flight.codes()[0])) >= COMMITTED:
         message = "the update had ended when its task was cancelled"
         return FinishedError(message, _native.UpdateId._ended(code), finish(code))
-    return pending._array.failure() or TimedOutError("cancelled, and nothing was changed")
+    return pending._flight.failure() or TimedOutError("cancelled, and nothing was changed")
 
 
 class AsyncClient:
@@ -85,7 +82,7 @@ class AsyncClient:
     async def outcome(self, update: _native.UpdateId) -> Outcome | None:
         """As `Client.outcome`. If this is cancelled, the next call still gets the answer."""
         pending = await self._carrier.carry(lambda: PendingInquiry(self._native, update))
-        return late_outcome_of(pending.inquiry.take())
+        return late_outcome_of(pending._flight.take())
 
     def _end_cancelled(self) -> None:
         """That looks at every update in flight, so it is done for all that were cancelled together."""
@@ -105,7 +102,7 @@ class AsyncClient:
 
     async def _send_whole(self, update: Update, finish: Callable[[int], T]) -> T:
         """`finish` makes the call's result of the outcome's code."""
-        array = (await self._send(update, True, lambda pending: account_of_one(pending, finish)))._array
+        array = (await self._send(update, True, lambda pending: account_of_one(pending, finish)))._flight
         if failure := array.failure():
             raise failure
         return finish(int(array.codes()[0]))
@@ -119,7 +116,7 @@ class AsyncClient:
                 action.blank()
 
         def submit() -> PendingUpdates:
-            self._native.submit_prepared(call, pending._array, steps, is_whole)
+            self._native.submit_prepared(call, pending._flight, steps, is_whole)
             return pending
 
         # A stop of the process counts from now, and not from when the thread comes to the update.
@@ -127,8 +124,8 @@ class AsyncClient:
             try:
                 return await self._carrier.carry(submit)
             except asyncio.CancelledError as cancelled:
-                pending._array.call_off()
-                self._cancelled.append(pending._array)
+                pending._flight.call_off()
+                self._cancelled.append(pending._flight)
                 asyncio.get_running_loop().call_soon(self._end_cancelled)
                 is_over = pending._has_ended()
                 while not is_over:

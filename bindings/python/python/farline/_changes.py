@@ -14,7 +14,7 @@ T = TypeVar("T")
 
 def carry_out(
     call: Callable[[_native.Receipt], None],
-    finish: Callable[[Any], T],
+    finish: Callable[[Any], T] = lambda value: value,
     update_id: Callable[[Any], _native.UpdateId | None] = lambda _: None,
 ) -> T:
     """`finish` makes the result of the value that `call` leaves in the receipt."""

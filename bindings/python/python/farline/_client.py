@@ -33,21 +33,12 @@ Observer: TypeAlias = Callable[[str, int, int], object]
 """Is told the stage, the bytes that are done, and the bytes in all."""
 
 
-def _nothing(_: object) -> None:
-    return None
-
-
 def _bounds(ids: range | None) -> tuple[int, int] | None:
     if ids is None:
         return None
     if not isinstance(ids, range) or ids.step != 1 or not 0 <= ids.start <= ids.stop < 2**64:
         raise InvalidError(f"ids must be a range of step 1 that runs forwards from 0 or more, not {ids!r}")
     return ids.start, ids.stop
-
-
-def _count(records: int) -> int:
-    _arrays.check_integers(flat(records, "counts of records"), 0, 2**64 - 1, "counts of records")
-    return records
 
 
 class Client(Reader, KeyedCalls):
@@ -130,8 +121,10 @@ class Client(Reader, KeyedCalls):
         """
         return self._make_table(name, declarations_of(dtype, counters, bounded), record_count, or_open=True)
 
-    def _make_table(self, name: str, fields: _native._Declarations, records: int, or_open: bool) -> Table:
-        count = _count(records)
+    def _make_table(
+        self, name: str, fields: list[_native._Declaration], records: int, or_open: bool
+    ) -> Table:
+        count = _arrays.whole(records, "a count of records", 64)
         return carry_out(lambda it: self._client.create_table(it, name, fields, count, or_open), Table)
 
     def grow_table(self, table: Table, record_count: int) -> Table:
@@ -140,7 +133,7 @@ class Client(Reader, KeyedCalls):
         Reads and updates go on meanwhile. The new records are zeros, at earlier snapshots too. Every handle
         on the table or its fields reaches them, whenever and by whichever client it was opened.
         """
-        count = _count(record_count)
+        count = _arrays.whole(record_count, "a count of records", 64)
         return carry_out(lambda receipt: self._client.grow_table(receipt, table._native, count), table._renew)
 
     def rename_table(self, table: Table, name: str) -> Table:
@@ -165,7 +158,7 @@ class Client(Reader, KeyedCalls):
 
     def drop_table(self, table: Table) -> None:
         """Drops a table and frees its memory. A table that is gone already is no error."""
-        carry_out(lambda receipt: self._client.drop_table(receipt, table._native), _nothing)
+        carry_out(lambda receipt: self._client.drop_table(receipt, table._native))
 
     def sync(self) -> None:
         """Waits until every change that any client had seen so far is on the disks of three machines.
@@ -204,9 +197,7 @@ class Client(Reader, KeyedCalls):
 
     def update(self, update: Update) -> Outcome:
         """Carries out the whole of `update` as one step, however long its arrays are."""
-        return carry_out(
-            lambda receipt: self._client.update(receipt, update._steps), outcome_of, _native.UpdateId._ended
-        )
+        return self._update(update, outcome_of)
 
     def fetch_add(self, ids: ArrayLike, field: Field, amounts: ArrayLike) -> Any:
         """Adds to a bounded counter as one step, and returns what it held just before.
@@ -215,11 +206,10 @@ class Client(Reader, KeyedCalls):
         UnknownError, use `Update.fetch_add`.
         """
         update, found = lone_fetch(ids, field, amounts)
-        return carry_out(
-            lambda receipt: self._client.update(receipt, update._steps),
-            lambda _: found(),
-            _native.UpdateId._ended,
-        )
+        return self._update(update, lambda _: found())
+
+    def _update(self, update: Update, finish: Callable[[int], T]) -> T:
+        return carry_out(lambda it: self._client.update(it, update._steps), finish, _native.UpdateId._ended)
 
     def update_each(self, update: Update) -> Array:
         """Carries out each row of `update` as a step of its own, in any order.
@@ -267,11 +257,9 @@ class Client(Reader, KeyedCalls):
         a part may yet happen, until `outcome` has answered.
         """
         with closing(_native.Preparation()) as call:
-            _arrays.check_integers(flat(first_id, "first ids"), 0, 2**64 - 1, "first ids")
+            _arrays.whole(first_id, "the first id", 64)
             raw = _arrays.raw(table._records(records))
-            carry_out(
-                lambda receipt: self._client.load(receipt, call, table._native, first_id, raw), _nothing
-            )
+            carry_out(lambda receipt: self._client.load(receipt, call, table._native, first_id, raw))
 
     def load_scattered(self, table: Table, ids: ArrayLike, records: Array) -> None:
         """As `load`, for records with any ids. Of several with one id, the last is kept."""
@@ -287,7 +275,7 @@ class Client(Reader, KeyedCalls):
             if ids.size != records.size:
                 raise InvalidError(f"there are {ids.size} ids but {records.size} records")
             selected, id_row, raw = table._select(fields)[0], ids.reshape(-1), _arrays.raw(records)
-            carry_out(lambda it: self._client.load_scattered(it, call, selected, id_row, raw), _nothing)
+            carry_out(lambda it: self._client.load_scattered(it, call, selected, id_row, raw))
 
     def lost_ids(self, table: Table) -> Array:
         """The ids of the table's records that a salvage has given up, in rising order."""
@@ -342,4 +330,4 @@ class Client(Reader, KeyedCalls):
 
     def drain(self, address: str) -> None:
         """Has the member at `address` hand its shards over to the others, and then leave."""
-        carry_out(lambda receipt: self._client.drain(receipt, address), _nothing)
+        carry_out(lambda receipt: self._client.drain(receipt, address))

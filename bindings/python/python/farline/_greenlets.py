@@ -5,14 +5,16 @@ lies on its caller's stack, which is not there while another greenlet runs.
 """
 
 import sys
+import threading
 from collections.abc import Callable
 from typing import Any
 
-from . import _native
 from .errors import InvalidError
 
 FIRST_GREENLET = 0
 """Stands for the greenlet with which a thread begins, which runs before the module is even imported."""
+HOLDERS: dict[int, int] = {}
+"""The greenlet that is in a callback, by the kernel's thread. gevent gives each greenlet its own `local`."""
 
 
 def running_greenlet() -> int:
@@ -21,7 +23,7 @@ def running_greenlet() -> int:
 
 
 def check_turn() -> None:
-    if _native.turn_holder() not in (None, running_greenlet()):
+    if HOLDERS and HOLDERS.get(threading.get_native_id()) not in (None, running_greenlet()):
         raise InvalidError(
             "another greenlet of this thread is in one of farline's callbacks; "
             "use the operating system's threads"
@@ -31,13 +33,15 @@ def check_turn() -> None:
 def in_turn(callback: Callable[..., object]) -> Callable[..., object]:
     """For a callback that runs the caller's code, which may switch to another greenlet."""
     check_turn()
-    running, outer = running_greenlet(), _native.turn_holder()
+    running, thread = running_greenlet(), threading.get_native_id()
+    if thread in HOLDERS:
+        return callback
 
     def run(*arguments: Any) -> object:
         try:
-            _native.set_turn_holder(running)
+            HOLDERS[thread] = running
             return callback(*arguments)
         finally:
-            _native.set_turn_holder(outer)
+            HOLDERS.pop(thread, None)
 
     return run

@@ -166,10 +166,8 @@ class KeyedCalls:
         The rest is as in `create_table`. With `or_open`, one that exists with this key and these fields is
         opened instead, and many clients may do so at once.
         """
-        kind, fields = (
-            _arrays.declarations(np.dtype([("key", key)]))[0][1],
-            declarations_of(dtype, counters, bounded),
-        )
+        [(_, kind)] = _arrays.declarations(np.dtype([("key", key)]))
+        fields = declarations_of(dtype, counters, bounded)
         return carry_out(
             lambda receipt: _native.KeyedTable.create(self._client, receipt, name, kind, fields, or_open),
             lambda keyed: KeyedTable(self._client, keyed),

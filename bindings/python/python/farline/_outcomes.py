@@ -92,11 +92,7 @@ class PendingUpdates(Pending):
 
     def __init__(self, client: _native.Client, rows: int) -> None:
         self._client = client
-        self._rows = range(rows)
-        self._array = _native.UpdateArray(rows)
-
-    def _has_ended(self) -> bool:
-        return self._array.is_over()
+        self._flight: _native.UpdateArray = _native.UpdateArray(rows)
 
     def result(self) -> Array:
         """Waits, and returns what `Client.update_each` would."""
@@ -108,25 +104,25 @@ class PendingUpdates(Pending):
         A row that is neither committed nor refused has failed, and `result` says why.
         """
         self._client.collect()
-        rows, codes = self._array.take()
+        rows, codes = self._flight.take()
         return rows, outcomes_of(codes)
 
     def _submit(self, steps: list[_Step]) -> PendingUpdates:
         try:
-            self._client.run_array(self._array, steps, False)
+            self._client.run_array(self._flight, steps, False)
             return self
         except BaseException as raised:
             self._account_for(raised)
 
     def _complete(self, steps: list[_Step] | None) -> Array:
         try:
-            # An array that is over needs no client, which may be closed by now.
-            if steps is not None or not self._array.is_over():
-                self._client.run_array(self._array, steps, True)
-            failure = self._array.failure()
+            if steps is not None:
+                self._client.run_array(self._flight, steps, True)
+            self._wait()
+            failure = self._flight.failure()
             if failure is None:
                 return self._outcomes()
-            if not self._array.has_begun():
+            if not self._flight.has_begun():
                 raise failure
             error = self._incomplete(f"the first failure was: {failure}")
         except BaseException as raised:
@@ -134,19 +130,19 @@ class PendingUpdates(Pending):
         raise error from failure
 
     def _account_for(self, raised: BaseException) -> NoReturn:
-        if isinstance(raised, Error) and not self._array.has_begun():
+        if isinstance(raised, Error) and not self._flight.has_begun():
             raise raised
         # A signal that came as the compiled call returned has ended nothing, and rows in flight have no ids.
         # This fails only in a forked child or inside another call, where the rows are not this call's to end.
-        if not self._array.is_over():
-            self._client.abandon(self._array)
+        if not self._flight.is_over():
+            self._client.abandon(self._flight)
         explain(raised, self._incomplete("interrupted"))
 
     def _outcomes(self) -> Array:
-        return outcomes_of(self._array.codes())
+        return outcomes_of(self._flight.codes())
 
     def _incomplete(self, reason: str) -> IncompleteError:
         outcomes = self._outcomes()
         counts = ", ".join(f"{outcomes[it].sum()} {it}" for it in ("committed", "refused", "unknown"))
         message = f"{len(outcomes)} updates: {counts}, and the rest did not happen; {reason}"
-        return IncompleteError(message, outcomes, dict(self._array.unknown()))
+        return IncompleteError(message, outcomes, dict(self._flight.unknown()))

@@ -1,13 +1,14 @@
 """What all operations in flight have in common."""
 
-from abc import ABC, abstractmethod
+from typing import Any
 
 from . import _native
 from ._misuse import Unique
 
 
-class Pending(Unique, ABC):
+class Pending(Unique):
     _client: _native.Client
+    _flight: Any
 
     def is_over(self) -> bool:
         """Whether `result` would return without waiting."""
@@ -17,5 +18,10 @@ class Pending(Unique, ABC):
     def _call_off(self) -> None:
         """Begins no more of it, since nobody waits for it."""
 
-    @abstractmethod
-    def _has_ended(self) -> bool: ...
+    def _has_ended(self) -> bool:
+        return bool(self._flight.is_over())
+
+    def _wait(self) -> None:
+        # What is over needs no client, which may be closed by now.
+        if not self._flight.is_over():
+            self._flight.wait(self._client)

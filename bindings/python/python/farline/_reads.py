@@ -35,15 +35,14 @@ class PendingRead(Pending):
         self._fields: _native.Fields | None = None
         if fields is None:
             self._parts = [(table.dtype, ids.shape, ids.size) for table, ids in checked]
-            self._read = client.submit_read(at, [(table._native, ids.reshape(-1)) for table, ids in checked])
+            self._flight: _native.Read = client.submit_read(
+                at, [(table._native, ids.reshape(-1)) for table, ids in checked]
+            )
         else:
             ((table, ids),) = checked
             self._fields, dtype = table._select(fields)
             self._parts = [(dtype, ids.shape, ids.size)]
-            self._read = client.submit_read_fields(at, self._fields, ids.reshape(-1))
-
-    def _has_ended(self) -> bool:
-        return self._read.is_over()
+            self._flight = client.submit_read_fields(at, self._fields, ids.reshape(-1))
 
     def result(self) -> Array:
         """Waits, and returns what `Client.read` would."""
@@ -55,18 +54,15 @@ class PendingRead(Pending):
         It costs nothing, and under full load lasts a few tenths of a second.
         """
         self._wait()
-        return Snapshot(self._client, self._read.snapshot())
-
-    def _wait(self) -> None:
-        # A read that is over needs no client, which may be closed by now.
-        if not self._read.is_over():
-            self._client.await_read(self._read)
+        return Snapshot(self._client, self._flight.snapshot())
 
     def _results(self) -> list[Array]:
         self._wait()
         arrays, start = [], 0
         for dtype, shape, count in self._parts:
-            raw = self._read.rows(self._fields) if self._fields else self._read.bytes(start, start + count)
+            raw = (
+                self._flight.rows(self._fields) if self._fields else self._flight.bytes(start, start + count)
+            )
             records = raw.view(dtype)
             arrays.append(records if shape else records[0])
             start += count
@@ -82,19 +78,15 @@ class PendingReads(Pending):
         bounds = np.zeros(len(each) + 1, np.uintp)
         each.cumsum(out=bounds[1:])
         self._client, self._dtype = client, table.dtype
-        self._array = client.submit_sets(table._native, checked, bounds)
-
-    def _has_ended(self) -> bool:
-        return self._array.is_over()
+        self._flight: _native.ReadArray = client.submit_sets(table._native, checked, bounds)
 
     def _call_off(self) -> None:
-        self._array.call_off()
+        self._flight.call_off()
 
     def result(self) -> Array:
         """Waits, and returns what `Client.read_each` would."""
-        if not self._array.is_over():
-            self._client.await_sets(self._array)
-        return self._array.bytes().view(self._dtype)
+        self._wait()
+        return self._flight.bytes().view(self._dtype)
 
     def take(self) -> tuple[Array, Array]:
         """The numbers of the sets that have been read since the last call, and their records in that order.
@@ -102,7 +94,7 @@ class PendingReads(Pending):
         It does not wait. A set that has failed never comes, and `result` says why.
         """
         self._client.collect()
-        rows, records = self._array.take()
+        rows, records = self._flight.take()
         return rows, records.view(self._dtype)
 
 
@@ -157,10 +149,11 @@ class Snapshot(Reader):
         return Unpickled, (self._cluster(), self._state())
 
     def _cluster(self) -> str:
-        if isinstance(self._client.owner, os.PathLike):
+        name, owner = self._client.cluster()
+        if isinstance(owner, os.PathLike):
             # That tells a LocalCluster that others may be using it.
-            os.fspath(self._client.owner)
-        return self._client.cluster
+            os.fspath(owner)
+        return name
 
     def _state(self) -> _native.Snapshot:
         if self._native is None:

@@ -12,14 +12,12 @@ from .errors import InvalidError
 
 def reduce(group: _native.Group, values: ArrayLike, operation: str) -> Any:
     given = numbers(values, "the values")
-    own, result = widened(given, given.dtype.kind == "f", given.dtype.str[1:] == "u8"), None
+    own = widened(given, given.dtype.kind == "f", given.dtype.str[1:] == "u8")
     # A number or a row has the shape of Rust's and C's arrays.
     shape = repr(given.shape).encode() if given.ndim > 1 else b""
-    if np.ma.is_masked(given):
-        group.differ()
-    else:
-        result = group.all_reduce_if_alike(own, shape, operation)
-    if result is None:
+    is_masked = np.ma.is_masked(given)
+    result = group.all_reduce(own, operation, b"masked" if is_masked else shape, may_differ=True)
+    if result is None or is_masked:
         result = reduce_unlike(group, own, np.ma.getmaskarray(given).reshape(-1), shape, operation)
     return result.reshape(given.shape) if given.ndim else result.tolist()[0]
 
@@ -34,7 +32,7 @@ def reduce_unlike(group: _native.Group, own: Array, mask: Array, shape: bytes, o
         raise InvalidError("no type of 64 bits holds both negative integers and ones from 2**63 on")
     common = widened(own, has_floats, has_unsigned and not has_negatives)
     common[mask] = neutral(common.dtype, operation)
-    result = group.all_reduce(common, operation, shape)
+    result: Array = group.all_reduce(common, operation, shape)
     return np.ma.MaskedArray(result, group.all_reduce(mask.astype(np.int64), "min")) if has_masks else result
 
 

@@ -14,12 +14,12 @@ UNKNOWN_IDS_MAX = 2**24
 """A range that is longer than this and than the table is refused before its ids are listed."""
 
 
-def dtype_of(layout: _native.Table | _native.Fields) -> np.dtype[np.void]:
+def dtype_of(layout: _native.Fields) -> np.dtype[np.void]:
     fields = layout.declarations()
     return np.dtype(
         {
-            "names": [name for (name, _, _), _ in fields],
-            "formats": [kind for (_, kind, _), _ in fields],
+            "names": [name for (name, *_), _ in fields],
+            "formats": [kind for (_, kind, *_), _ in fields],
             "offsets": [offset for _, offset in fields],
             "itemsize": layout.record_bytes(),
             "aligned": True,
@@ -29,13 +29,13 @@ def dtype_of(layout: _native.Table | _native.Fields) -> np.dtype[np.void]:
 
 def declarations_of(
     dtype: DTypeLike, counters: Iterable[str], bounded: Iterable[str]
-) -> "_native._Declarations":
+) -> "list[_native._Declaration]":
     fields = _arrays.declarations(np.dtype(dtype))
     counters, bounded = ({it} if isinstance(it, str) else set(it) for it in (counters, bounded))
     counters |= bounded
     if unknown := counters - {field for field, _ in fields}:
         raise InvalidError(f"the counters {sorted(unknown)} are not fields of the dtype")
-    return [(field, kind, field in counters) for field, kind in fields], list(bounded)
+    return [(field, kind, field in counters, field in bounded) for field, kind in fields]
 
 
 class Table:
@@ -47,10 +47,10 @@ class Table:
 
     def __init__(self, native: _native.Table) -> None:
         self._renew(native)
-        fields = native.declarations()
-        self.counters = tuple(name for (name, _, counter), _ in fields if counter)
-        self.bounded = tuple(native.bounded())
-        self.dtype = dtype_of(native)
+        fields = native.all_fields()
+        self.counters = tuple(name for (name, _, counter, _), _ in fields.declarations() if counter)
+        self.bounded = tuple(name for (name, _, _, bounded), _ in fields.declarations() if bounded)
+        self.dtype = dtype_of(fields)
         self._selections: dict[tuple[str, ...], tuple[_native.Fields, np.dtype[np.void]]] = {}
 
     def _renew(self, native: _native.Table) -> "Table":

@@ -2,18 +2,18 @@
 
 from __future__ import annotations
 
-import operator
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from typing import Any, Literal, NamedTuple, SupportsIndex, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from . import _native
+from ._arrays import whole
 from ._client import Client
 from ._given import Array, unmasked
 from ._misuse import eager
@@ -57,12 +57,6 @@ class Applied:
 
 def _applied(code: int) -> Applied:
     return Applied(code == NOW, code == BEFORE, code if code >= 0 else None)
-
-
-def _whole(number: SupportsIndex, what: str, bits: int = 32) -> int:
-    if not isinstance(number, SupportsIndex) or not 0 <= operator.index(number) < 2**bits:
-        raise InvalidError(f"{what} must be a whole number from 0 to {2**bits - 1}, not {number!r}")
-    return operator.index(number)
 
 
 def _bytes(contents: Contents) -> bytes:
@@ -130,7 +124,7 @@ class View:
     def commit(self, stage: int, state: Contents = b"") -> None:
         """Waits for every member, and records where to go on. The first member's `state` is kept with it."""
         with self._collective_call():
-            self._group.commit(_whole(stage, "a stage", 64), _bytes(state))
+            self._group.commit(whole(stage, "a stage", 64), _bytes(state))
 
     def all_reduce(self, values: ArrayLike, operation: Literal["sum", "min", "max"] = "sum") -> Any:
         """Combines the members' numbers, or their arrays place by place. All get the same result.
@@ -162,7 +156,7 @@ class View:
         with self._collective_call():
             receive = received.append if receive is None else eager(receive, "`receive`")
             pairs = parcels.items() if isinstance(parcels, Mapping) else parcels
-            waiting = ((_whole(to, "a partition"), _bytes(contents)) for to, contents in pairs)
+            waiting = ((whole(to, "a partition"), _bytes(contents)) for to, contents in pairs)
             following, has_more = next(waiting, None), True
             while has_more:
                 step: list[tuple[int, bytes]] = []
@@ -180,7 +174,7 @@ class View:
 
     def kept(self, name: str, partition: int) -> Iterator[Parcel]:
         """The parcels that the last whole exchange to be kept under `name` brought to `partition`."""
-        kept = self._group.kept(name, _whole(partition, "a partition"))
+        kept = self._group.kept(name, whole(partition, "a partition"))
         steps = iter(lambda: self._group.read_kept(kept), None)
         return (Parcel(*parcel) for step in steps for parcel in step)
 
@@ -204,7 +198,7 @@ class View:
         A member holds one task of a queue at a time.
         If all are taken it waits, since a member may be lost. It returns None once all are finished.
         """
-        key, count = _key(round, self._key_prefix), _whole(count, "a count of tasks", 64)
+        key, count = _key(round, self._key_prefix), whole(count, "a count of tasks", 64)
         while True:
             task, pause_seconds = self._group.claim_step(queue, key, count, threading.get_ident())
             if pause_seconds is None:
@@ -223,7 +217,7 @@ class View:
     def finish(self, queue: str, task: int, update: Update | None = None) -> Applied:
         """Marks this member's task as done, together with its result, which may be of any size."""
         steps = [] if update is None else _steps(update)
-        return _applied(self._group.finish(queue, _whole(task, "a task", 64), steps))
+        return _applied(self._group.finish(queue, whole(task, "a task", 64), steps))
 
     def close(self) -> None:
         """Waits for every member, and ends the group. It does no more work until it is removed."""
