@@ -114,6 +114,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [handles-rounds-and-inputs.md](handles-rounds-and-inputs.md): handles, rounds and inputs: a group is told, and does not guess.
 - [histories.md](histories.md): histories, old disks, and salvages that know nothing.
 - [keyed-tables.md](keyed-tables.md): keyed tables.
+- [shorter-readers-and-python.md](shorter-readers-and-python.md): what was written twice in the file readers and the Python package, and an index that repeats.
 - [titles-choose-columns.md](titles-choose-columns.md): titles and options choose a graph's columns.
 - [unnamed-restores.md](unnamed-restores.md): which checkpoint a restore with no name takes.
 - [chaos.md](chaos.md): faults on real processes, and the bugs that they found.

@@ -71,10 +71,12 @@ pub fn widen(kind: Type, cell: &[u8]) -> i128 {
     i128::from_le_bytes(wide)
 }
 
-/// The reverse.
+/// The reverse, for a type of integer.
 #[inline]
 pub fn narrow(value: i128, kind: Type, cell: &mut [u8]) -> Result<()> {
     cell.copy_from_slice(&value.to_le_bytes()[..cell.len()]);
-    ensure!(widen(kind, cell) == value, "{value} is no {kind}");
+    let is_signed = is_signed(kind) == Some(true);
+    let beyond = value >> (8 * cell.len() - usize::from(is_signed));
+    ensure!(beyond == 0 || (is_signed && beyond == -1), "{value} is no {kind}");
     Ok(())
 }
