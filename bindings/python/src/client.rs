@@ -404,6 +404,7 @@ impl Client {
         self.call(python, |client| client.reserve(ids.iter().map(|&id| table.0.record(id))))
     }
 
+    /// Returns once the last row is in flight, unless it is to `wait`. It is an error only if none was submitted.
     fn run_array(
         &self,
         python: Python<'_>,
@@ -413,7 +414,11 @@ impl Client {
     ) -> PyResult<()> {
         let steps = steps(&given)?;
         self.fly(python, |flights| {
-            flights.submit_array(array, &rows(&steps))?;
+            let updates = rows(&steps);
+            let mut feed = flights.begin_array(array, &updates)?;
+            while flights.feed(array, &mut feed)? != Step::Over {
+                flights.poll(feed.rest(&flights.client, flights.client.in_flight()).unwrap_or_default());
+            }
             flights.wait_until(|| !wait || array.is_over());
             Ok(())
         })

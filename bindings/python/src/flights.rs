@@ -252,15 +252,6 @@ impl Flights {
         Ok(if outcomes.is_fed() { Step::Advanced } else { Step::Over })
     }
 
-    /// Returns once the last row is in flight, or one has failed. It is an error only if none was submitted.
-    pub fn submit_array(&mut self, array: &UpdateArray, updates: &Updates) -> Result<()> {
-        let mut feed = self.begin_array(array, updates)?;
-        while self.feed(array, &mut feed)? != Step::Over {
-            self.poll(feed.rest(&self.client, self.client.in_flight()).unwrap_or_default());
-        }
-        Ok(())
-    }
-
     /// Submits all the `steps` as one update, which is the only row of `array`.
     pub fn submit_whole(&mut self, array: &UpdateArray, steps: &[ArrayStep<'_>]) -> Result<()> {
         let (tag, update) = (self.take_tags(1), whole(steps));

@@ -6,13 +6,11 @@ use pyo3::prelude::*;
 
 /// Lasts from when it is made until it is closed.
 #[pyclass(module = "farline._native", frozen)]
-pub struct Preparation {
-    work: Mutex<Option<InHand>>,
-}
+pub struct Preparation(Mutex<Option<InHand>>);
 
 impl Preparation {
     pub fn handover(&self) -> Option<Handover> {
-        self.work.lock().as_ref().map(InHand::handover)
+        self.0.lock().as_ref().map(InHand::handover)
     }
 }
 
@@ -20,10 +18,10 @@ impl Preparation {
 impl Preparation {
     #[new]
     fn new() -> Preparation {
-        Preparation { work: Mutex::new(Some(InHand::begin())) }
+        Preparation(Mutex::new(Some(InHand::begin())))
     }
 
     fn close(&self) {
-        drop(self.work.lock().take());
+        drop(self.0.lock().take());
     }
 }

@@ -35,7 +35,11 @@ def check_integers(array: Array, low: int, high: int, what: str) -> None:
 
 
 def whole(number: SupportsIndex, what: str, bits: int = 32) -> int:
-    if not isinstance(number, SupportsIndex) or not 0 <= operator.index(number) < 2**bits:
+    if (
+        not isinstance(number, SupportsIndex)
+        or np.ma.is_masked(number)
+        or not 0 <= operator.index(number) < 2**bits
+    ):
         raise InvalidError(f"{what} must be a whole number from 0 to {2**bits - 1}, but is {number!r}")
     return operator.index(number)
 

@@ -4,7 +4,7 @@ Python raises that between any two instructions, and most often just after a com
 """
 
 from collections.abc import Callable
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn, TypeVar, cast
 
 from . import _native
 from .errors import Error, FinishedError, TimedOutError
@@ -14,7 +14,7 @@ T = TypeVar("T")
 
 def carry_out(
     call: Callable[[_native.Receipt], None],
-    finish: Callable[[Any], T] = lambda value: value,
+    finish: Callable[[Any], T] = lambda _: cast(Any, None),
     update_id: Callable[[Any], _native.UpdateId | None] = lambda _: None,
 ) -> T:
     """`finish` makes the result of the value that `call` leaves in the receipt."""

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 
@@ -12,9 +12,6 @@ from ._changes import explain
 from ._given import Array
 from ._pending import Pending
 from .errors import Error, IncompleteError
-
-if TYPE_CHECKING:
-    from ._native import _Step
 
 # As in src/flights.rs. A code from 0 up is the condition that refused the update.
 COMMITTED, DID_NOT_HAPPEN, UNKNOWN = -1, -2, -3
@@ -107,14 +104,14 @@ class PendingUpdates(Pending):
         rows, codes = self._flight.take()
         return rows, outcomes_of(codes)
 
-    def _submit(self, steps: list[_Step]) -> PendingUpdates:
+    def _submit(self, steps: list[_native._Step]) -> PendingUpdates:
         try:
             self._client.run_array(self._flight, steps, False)
             return self
         except BaseException as raised:
             self._account_for(raised)
 
-    def _complete(self, steps: list[_Step] | None) -> Array:
+    def _complete(self, steps: list[_native._Step] | None) -> Array:
         try:
             if steps is not None:
                 self._client.run_array(self._flight, steps, True)

@@ -3,23 +3,22 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 from numpy.typing import ArrayLike
 
-from . import _arrays
+from . import _arrays, _native
 from ._fetch import Receipt
 from ._given import Array
 from ._table import Field, Table
 from .errors import InvalidError
 
-if TYPE_CHECKING:
-    from ._native import Fetch, _Step
-
 Comparison: TypeAlias = Literal["==", "!=", "<", "<=", ">", ">="]
 
 
-def step(action: str | Fetch, ids: ArrayLike, field: Field, values: ArrayLike) -> tuple[_Step, int | None]:
+def step(
+    action: str | _native.Fetch, ids: ArrayLike, field: Field, values: ArrayLike
+) -> tuple[_native._Step, int | None]:
     """Checks one condition or change. With it comes the length of its arrays, if it has any."""
     if not isinstance(field, Field):
         raise InvalidError(f"{field!r} is no field; get one from Table.field")
@@ -42,7 +41,7 @@ class Update:
     """
 
     def __init__(self) -> None:
-        self._steps: list[_Step] = []
+        self._steps: list[_native._Step] = []
         self._lengths: list[tuple[Field, int | None]] = []
         self._steps_of_last_call = 0
 
@@ -107,7 +106,7 @@ class Update:
             self._steps[index], self._lengths[index] = (action, native, ids, values, each), (field, len(each))
         return self
 
-    def _push(self, action: str | Fetch, ids: ArrayLike, field: Field, values: ArrayLike) -> Update:
+    def _push(self, action: str | _native.Fetch, ids: ArrayLike, field: Field, values: ArrayLike) -> Update:
         checked, length = step(action, ids, field, values)
         self._steps.append(checked)
         self._steps_of_last_call = 1
