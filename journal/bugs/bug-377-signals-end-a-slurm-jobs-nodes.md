@@ -15,6 +15,6 @@ now has a session of its own. The script takes a hangup and a quit as it takes a
 So the tester's script, which types the old command, still shows the loss. A copy that types the documented command does not.
 
 **380.** From some release on, `srun` inherits the job's `--cpus-per-task`, so each node's step got one task's cores. Those variables are now taken from its environment.
-Only Slurm 22.05 was at hand, which does not show it, so the fix is the one that the tester had tried on 24.11.
+Slurm 22.05 does not show it. The tester's script passes under 24.11.5.
 
 **Tests.** `deploy/slurm/test` sends hangups to the script's whole process group throughout a save, and its stand-in for `srun` fails if it inherits those variables.

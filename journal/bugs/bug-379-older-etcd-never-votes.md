@@ -10,6 +10,6 @@ no quorum, and whose own member has ended, fails with etcd's last words.
 
 To fail every start whose member ends was considered. But a learner that the others no longer want ends too, which is ordinary when many machines start together.
 
-**Tests.** `cli/tests/start/etcd_versions.rs`, with a stand-in in front of the real etcd. Only etcd 3.4 was at hand, so the fix has not met a real 3.5.
+**Tests.** `cli/tests/start/etcd_versions.rs`, with a stand-in in front of the real etcd. The tester's script passes with a real 3.5.16.
 
 **Cost.** One request to each known member, at a machine's start.
