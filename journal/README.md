@@ -603,6 +603,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 402: a worker that had rested for long never used its steward again](bugs/bug-402-rested-worker-entrusts-nothing.md)
 - [Bug 403: the advice for a checkpoint that is later than the logs served the older state](bugs/bug-403-older-logs-served-before-a-restore.md)
 - [Bug 404: one hung disk failed a stop, and stuck logs held a restore up in silence](bugs/bug-404-hung-disk-fails-a-stop.md)
+- [Bug 405: a node could void the note of its own last map](bugs/bug-405-note-voided-by-its-own-map.md)
 - [Bug 369: a resumed run finished its old graph if a share was behind a link](bugs/bug-369-resumed-run-finishes-an-old-graph.md)
 - [Bug 370: `louvain` cut small components up](bugs/bug-370-small-components-are-cut-up.md)
 - [A slow transaction never committed beside a busy writer](bugs/bug-381-slow-transaction-starves.md)
