@@ -246,10 +246,10 @@ impl FailureDetector {
         self.nodes[self.map.members.len()..].iter().map(|observed| observed.member.address)
     }
 
-    /// The nodes that have lately answered, by their mean response times.
-    pub fn steadiest(&self) -> Vec<NodeId> {
-        let mut means =
-            Vec::from_iter(self.nodes.iter().filter_map(|it| Some((it.mean.so_far()?, it.member.id))));
+    /// The nodes that have lately answered, by their mean response times. A probe of `here` shows none of that machine's pauses.
+    pub fn steadiest(&self, here: &str) -> Vec<NodeId> {
+        let others = self.nodes.iter().filter(|it| it.member.machine != here);
+        let mut means = Vec::from_iter(others.filter_map(|it| Some((it.mean.so_far()?, it.member.id))));
         means.sort_by_key(|&(mean, _)| mean);
         means.into_iter().map(|(_, node)| node).collect()
     }

@@ -388,11 +388,12 @@ impl Pass<'_> {
                 return Continue(None);
             }
         }
-        Continue(Some(self.draw(survey, (salvaged, &remains), last)))
+        Continue(Some(self.draw(&shared.me.machine, survey, (salvaged, &remains), last)))
     }
 
     fn draw(
         &self,
+        here: &str,
         survey: Survey,
         (salvaged, remains): (Map, &[Remains]),
         last @ Last { cuts, metadata }: &Last,
@@ -431,7 +432,7 @@ impl Pass<'_> {
             previous_epoch: self.base.previous_epoch(),
             members: Vec::new(),
             late,
-            steadiest: view.detector.steadiest(),
+            steadiest: view.detector.steadiest(here),
             shard_bytes: metadata.shard_bytes(),
             saved_shard_bytes: metadata.saved_shard_bytes,
             floor: view.floor,

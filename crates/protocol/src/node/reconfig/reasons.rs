@@ -121,8 +121,13 @@ impl View<'_> {
             }
             Reason::ReplicasHaveCaughtUp => self.have_replicas_caught_up(),
             Reason::MemberIsUnneeded => members.any(|it| {
+                // The map that ends the copies will drop it too, and each change stops all the writers of a crowd.
+                let can_wait = map.crowd() > 0 && map.cause(it) == Some(Cause::Lost) && map.is_rebuilding();
                 self.has_ended(it.index())
-                    || (map.can_let_go(it, self.floor) && !self.may_wake(it) && !self.is_disk_needed(it))
+                    || (map.can_let_go(it, self.floor)
+                        && !can_wait
+                        && !self.may_wake(it)
+                        && !self.is_disk_needed(it))
             }),
             Reason::DrainBegins => map
                 .members
