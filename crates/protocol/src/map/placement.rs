@@ -7,6 +7,7 @@ use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use farline_verbs::rules::Rule;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 /// The most that one map sends a member merely to even things out. The rest follows in later maps, so that the
 /// replicas which have moved give their memory back as it goes.
@@ -99,7 +100,7 @@ impl Succession<'_> {
         let ranks = self.ranks(&map);
         loads.members.iter_mut().zip(&ranks).for_each(|(load, &rank)| load.rank = rank);
         loads.plan_copies(&mut map, &self.late);
-        for shard in map.shard_ids() {
+        for shard in loads.in_order(&map) {
             let former: Vec<_> =
                 old.placement(shard).holders.iter().filter_map(|it| positions[it.index()]).collect();
             loads.add_spares(&mut map, shard, &former);
@@ -444,6 +445,19 @@ impl Loads {
         }
     }
 
+    /// All shards. Where the steadiest members are filled in turn, those with the same serving replicas come together. So a spare
+    /// has few sources to wait for, and a rebuild makes few new trios.
+    fn in_order(&self, map: &Map) -> Vec<ShardId> {
+        let mut shards = Vec::from_iter(map.shard_ids());
+        if self.members.iter().any(|load| load.rank.is_some()) {
+            shards.sort_by_cached_key(|&shard| {
+                let serving = map.placement(shard).serving();
+                (serving.len() < COPIES).then(|| BTreeSet::from_iter(serving.iter().copied()))
+            });
+        }
+        shards
+    }
+
     /// The active member with the least `burden`, of those that have one and are on a machine apart from `others`.
     fn lightest<T: Ord>(
         &mut self,
@@ -502,7 +516,7 @@ impl Loads {
     fn plan_copies(&mut self, map: &mut Map, late: &[NodeId]) {
         // Where room is short, it goes to the shards with the fewest replicas. A member that joins later can give
         // each of them only one more.
-        let mut by_need: Vec<_> = map.shard_ids().collect();
+        let mut by_need = self.in_order(map);
         by_need.sort_by_cached_key(|&shard| map.staying(shard).count());
         by_need.iter().for_each(|&shard| self.add_copies(map, shard));
         // The copies that are under way may be making room already.

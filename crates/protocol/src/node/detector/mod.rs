@@ -192,8 +192,12 @@ impl FailureDetector {
                     (observed.verdict, observed.is_succeeded) = (Verdict::Silent, false);
                 }
                 self.probes.gauges[index].respond(shared.clock.now);
-                // Touching fresh memory and copying slow a node only while they last.
-                if !status.is_prefaulting && status.inventory.copies.is_empty() {
+                // Touching fresh memory and copying slow a node only while they last. But half of a crowd may copy for
+                // minutes, and its old means would make all the others look late.
+                let is_compared = self.map.crowd() > 0
+                    && self.map.may_lag()
+                    && self.map.standings.get(index).is_some_and(|it| it.trailing.is_none());
+                if !status.is_prefaulting && (is_compared || status.inventory.copies.is_empty()) {
                     observed.mean.note(self.probes.gauges[index].response_time(shared.clock.now));
                 }
                 self.rounds.on_answer(&mut observed.probed, observed.member.id == shared.me.id);

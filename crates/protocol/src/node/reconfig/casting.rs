@@ -195,7 +195,11 @@ fn best_witnesses(
     let is_failover = map.witnesses().iter().any(|it| !chosen[it.index()]);
     let is_at_hand =
         |it: MemberIndex| is_failover && map.witnesses().contains(&it) && lateness[it.index()] < ordinary;
-    casts.min_by_key(|&(cost, _, sequencer)| (!is_at_hand(sequencer), cost))
+    let mut is_busy = vec![false; map.members.len()];
+    for spare in map.shards.iter().flat_map(|it| it.spares()).filter(|_| map.crowd() > 0) {
+        is_busy[spare.index()] = true;
+    }
+    casts.min_by_key(|&(cost, _, sequencer)| (!is_at_hand(sequencer), is_busy[sequencer.index()], cost))
 }
 
 /// Where there are witnesses to spare, nobody waits for a late one but the sequencer.

@@ -140,7 +140,10 @@ impl View<'_> {
             Reason::DrainEnds => self.floor >= map.began && map.active().any(|it| map.is_drained(it)),
             Reason::RoomForReplicas => tables.have_made_room,
             Reason::GrowthWaits => tables.growth_waits,
-            Reason::OthersAreSteadier => casting.is_due() && !map.is_rebuilding(),
+            // A crowd's rebuild takes minutes, and one that goes round waits for little but its sequencer.
+            Reason::OthersAreSteadier => {
+                casting.is_due() && (!map.is_rebuilding() || (map.crowd() > 0 && map.may_lag()))
+            }
         }
     }
 

@@ -246,6 +246,9 @@ fn updates_wait_for_none_of_the_less_steady_members_while_one_trails_or_is_rebui
         let is_unsteady = |it: &MemberIndex| unsteady.contains(&map.members[it.index()].address.port());
         for placement in map.shards.iter().filter(|it| it.serving().len() < 3) {
             assert!(!placement.spares().iter().any(is_unsteady), "{cause:?}");
+            let sources =
+                map.shards.iter().filter(|it| it.spares() == placement.spares()).flat_map(|it| it.serving());
+            assert!(BTreeSet::from_iter(sources).len() <= 4 || cause == Cause::Lost);
             assert!(!is_unsteady(&placement.holders[0]) || placement.serving().iter().all(is_unsteady));
         }
     }
@@ -269,6 +272,26 @@ fn a_rebuild_reads_from_the_sequencer_only_if_another_source_cannot_be_reached()
     rig.run_until(100, reads_the_sequencer);
     rig.release();
     rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() == 0);
+    rig.add(table);
+}
+
+#[test]
+fn a_sequencer_that_turns_unsteady_during_a_rebuild_does_not_keep_its_role_until_the_end() {
+    let mut rig = Rig::going_round(34, Settings::default());
+    let (table, gone) = (rig.create(4096), without_a_role(&rig)[0]);
+    rig.hold(|message| message.copied_offset().is_some());
+    rig.run(3000);
+    rig.crash(gone);
+    rig.run(1000);
+    let sequencer = rig.witnesses()[0];
+    // Its own work may make it as late as two others are.
+    let spares = Vec::from_iter(rig.map().shards.iter().flat_map(|it| it.spares()).copied());
+    let is_idle = |&it: &u16| it != gone && !spares.contains(&MemberIndex(it - 1));
+    let others = Vec::from_iter(without_a_role(&rig).into_iter().filter(is_idle));
+    [sequencer, others[0], others[1]].into_iter().for_each(|it| rig.host(it).lag_ms = 12);
+    rig.run_until(20_000, |rig| rig.witnesses()[0] != sequencer);
+    assert!(rig.is_active(sequencer) && rig.map().is_rebuilding());
+    rig.release();
     rig.add(table);
 }
 
