@@ -137,6 +137,7 @@ impl Receipts {
             self.lead(shared.now, floor_lag, replica, &Survey { map: &map, nodes, closed }, outbox);
         }
         let (mut waiters, now) = (std::mem::take(&mut self.waiters), shared.now);
+        waiters.give_up_if(|| closed.is_some_and(|closed| Survey { map: &map, nodes, closed }.has_no_log()));
         waiters.answer(shared, (self.origin, self.tidings.durable), |cut| match closed {
             Some(closed) => self.explain(now, &Survey { map: &map, nodes, closed }, cut),
             None if map.makes_cuts() => Response::NotNow(MAP_IS_CHANGING.into()),
@@ -195,7 +196,7 @@ impl Receipts {
 
     /// What a client is told while its `cut` is not durable.
     fn explain(&self, now: Time, survey: &Survey, cut: CutNumber) -> Response {
-        if survey.members().all(|(_, node)| node.status.as_ref().is_some_and(|it| it.synced.is_none())) {
+        if survey.has_no_log() {
             return Response::Rejected(Rejection::Invalid(NO_REDO_LOG.into()));
         }
         Response::NotDurable(survey.wait(cut.min(self.changes.latest), self.awaited(now)))

@@ -30,6 +30,11 @@ impl<'a> Survey<'a> {
         self.map.indexes().zip(self.nodes)
     }
 
+    /// Whether every member has said that it keeps none.
+    pub fn has_no_log(&self) -> bool {
+        self.members().all(|(_, node)| node.status.as_ref().is_some_and(|it| it.synced.is_none()))
+    }
+
     pub fn coverage(&self) -> Coverage<'a> {
         Coverage::new(self.map, self.members().filter_map(|(index, node)| Some((index, self.synced(node)?))))
     }

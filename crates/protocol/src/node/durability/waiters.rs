@@ -24,6 +24,13 @@ impl Waiters {
         self.0.push(Waiter { rpc, origin, cut, until: now + DESCRIPTION_HOLD });
     }
 
+    /// Ends every hold, if there is any and it is `in_vain`.
+    pub fn give_up_if(&mut self, in_vain: impl FnOnce() -> bool) {
+        if !self.0.is_empty() && in_vain() {
+            self.0.iter_mut().for_each(|it| it.until = Time::ZERO);
+        }
+    }
+
     /// Answers those whose cuts are `durable` in `origin`. Those whose time is up are told what the first of their cuts lacks.
     pub fn answer(
         &mut self,

@@ -3,6 +3,7 @@
 use super::receipts::{SOON_MS, settled};
 use super::*;
 use farline_protocol::client::Done;
+use farline_protocol::timing::DESCRIPTION_HOLD;
 use farline_protocol::wire::message::{Command, NO_REDO_LOG, Rejection, Response};
 
 stories! {
@@ -66,7 +67,9 @@ fn a_cut_of_another_history_is_never_confirmed_and_a_cluster_without_a_log_says_
     let mut rig = Rig::new(3);
     rig.create(4);
     let origin = Origin { cluster: rig.map().cluster, history: rig.map().history };
+    let asked_ms = rig.now_ms;
     let response = rig.ask(None, &Request::AwaitDurable(origin, CutNumber(1)));
+    assert!(u128::from(rig.now_ms - asked_ms) < DESCRIPTION_HOLD.as_millis() / 2, "the answer was held");
     assert_eq!(response, Response::Rejected(Rejection::Invalid(NO_REDO_LOG.into())));
 }
 
