@@ -199,6 +199,12 @@ impl Form {
         &self.locked
     }
 
+    /// Which of those a record is, if any.
+    #[inline]
+    pub fn lock_number(&self, record: usize) -> Option<u32> {
+        Some(self.lock_numbers[record]).filter(|&number| number != u32::MAX)
+    }
+
     /// Which of those has the record of a step on a plain field.
     #[inline]
     pub fn lock_of(&self, step: u32) -> usize {

@@ -107,6 +107,8 @@ pub struct Packed {
     pub entries: Vec<u8>,
     /// The length of each.
     pub stride: usize,
+    /// For each edit, its field and the bytes of its operand.
+    widths: Vec<(Span, usize)>,
 }
 
 impl Packed {
@@ -127,8 +129,10 @@ impl Packed {
             let bits = values(position).fold(1, |bits, value| bits | (value ^ value << 1) as u64);
             self.pattern.extend(edits::code(span, change, bytes_for(bits), position + 1 == pattern.len()));
         }
-        let widths = || edits::Pattern::at(&self.pattern, &(0..self.pattern.len())).operand_widths();
-        self.stride = number_bytes + widths().sum::<usize>();
+        let widths = edits::Pattern::at(&self.pattern, &(0..self.pattern.len())).operand_widths();
+        self.widths.clear();
+        self.widths.extend(pattern.iter().map(|&(span, _)| span).zip(widths));
+        self.stride = number_bytes + self.widths.iter().map(|&(_, width)| width).sum::<usize>();
         self.entries.resize(rows.len() * self.stride + SHORT_ENTRY_BYTES, 0);
         // Each value is written as a whole word, over whose excess the next is written.
         let (mut rest, mut operands) = (&mut self.entries[..], operands.iter());
@@ -136,7 +140,7 @@ impl Packed {
             let number = (row.offset / LINE_BYTES) << (8 * guard_bytes) | u64::from(row.guard.0);
             rest[..8].copy_from_slice(&number.to_le_bytes());
             rest = &mut rest[number_bytes..];
-            for ((&(span, _), width), &operand) in pattern.iter().zip(widths()).zip(&mut operands) {
+            for (&(span, width), &operand) in self.widths.iter().zip(&mut operands) {
                 rest[..8].copy_from_slice(&span.signed(operand).to_le_bytes());
                 rest = &mut rest[width..];
             }

@@ -70,26 +70,30 @@ impl Commuting {
 
     /// Finds the columns for a form's updates, unless they do not commute.
     pub fn aim(&mut self, form: &Form) {
-        self.is_over = self.is_over
-            || (!(0..form.records()).all(|it| self.admits(form.table(it), form.edits(it)))
-                && Rule::B7.holds());
-        if self.is_over {
-            return;
+        // An update of many records mostly does the same to each.
+        let is_like_the_last = |record: usize| {
+            let stroke = |edit: &FormEdit| (edit.span, edit.change, edit.is_plain);
+            form.edits(record).iter().map(stroke).eq(form.edits(record - 1).iter().map(stroke))
+        };
+        self.targets.clear();
+        let mut last = None;
+        for record in 0..form.records() {
+            let (table, edits, locked) = (form.table(record), form.edits(record), form.lock_number(record));
+            let kind = Kind { table, frees_locks: locked.is_some(), phase: 0 };
+            let column = match last {
+                _ if self.is_over => return,
+                Some((known, column)) if known == kind && is_like_the_last(record) => column,
+                _ => {
+                    self.is_over = !self.admits(table, edits) && Rule::B7.holds();
+                    self.columns.find(kind, edits.iter().map(|edit| (edit.span, posted(edit)))) as u32
+                }
+            };
+            last = Some((kind, column));
+            if locked.is_some() || !edits.is_empty() {
+                self.targets.push(Target { record: record as u32, column, locked });
+            }
         }
         self.recent.resize(1 << RECENT_BITS, 0);
-        self.targets.clear();
-        self.targets.extend((0..form.records() as u32).map(|record| Target {
-            record,
-            column: 0,
-            locked: None,
-        }));
-        (0..).zip(form.locked()).for_each(|(at, it)| self.targets[it.record as usize].locked = Some(at));
-        self.targets.retain_mut(|Target { record, column, locked }| {
-            let (table, edits) = (form.table(*record as usize), form.edits(*record as usize));
-            let kind = Kind { table, frees_locks: locked.is_some(), phase: 0 };
-            *column = self.columns.find(kind, edits.iter().map(|edit| (edit.span, posted(edit)))) as u32;
-            locked.is_some() || !edits.is_empty()
-        });
     }
 
     #[inline]

@@ -97,7 +97,7 @@ impl Posts {
         groups.resize_with(2 * by_member.len(), Vec::new);
         for (column, pattern) in changes.commuting.columns.filled().chain(grouping.sort(changes).filled()) {
             let heading = packed.fill(column, pattern);
-            let Packed { pattern, entries, stride } = &*packed;
+            let Packed { pattern, entries, stride, .. } = &*packed;
             for (position, row) in column.rows.iter().enumerate() {
                 let (placement, entry) = (map.placement(row.shard), &entries[position * stride..]);
                 // C1: the spares get the changes too.
