@@ -32,7 +32,7 @@ pub use back_off::BackOff;
 pub use memory::{Key, Memory, RegionId, Registry};
 pub use outbox::{BODY_WORDS_MAX, Fault, Outbox, Peer, Tag, WorkRequest};
 pub use peers::Destination;
-pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};
+pub use region::{BURST, Intent, LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all, prefetch_burst};
 pub use scattered::{HUGE_PAGE_BYTES, Scattered};
 
 /// How long the fabric's timers keep a queue on a path that is down, stalls or crawls, while another works.

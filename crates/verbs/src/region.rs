@@ -393,18 +393,6 @@ impl Region {
         }
     }
 
-    /// The same for the lines at two `distances` from `offset`. They usually share a lock, or are the same.
-    #[inline(always)]
-    pub fn prefetch_both(&self, offset: u64, distances: [u64; 2]) {
-        if let Some(line) = self.lines_from(offset + distances[0]).first() {
-            prefetch(line);
-            prefetch(stripe(line));
-            prefetch(
-                std::ptr::from_ref(line).wrapping_byte_add(distances[1].wrapping_sub(distances[0]) as usize),
-            );
-        }
-    }
-
     /// Backs a range with real memory now, so that its first use does not wait for the kernel.
     ///
     /// It faults the pages in one by one. `MADV_POPULATE_WRITE` would hold the whole process's memory map
@@ -439,6 +427,45 @@ impl Region {
             for offset in by_hand.into_iter().flat_map(|part| part.step_by(LINE_BYTES as usize)) {
                 self.write_words(offset, &[0; LINE_WORDS]);
             }
+        }
+    }
+}
+
+/// What lines are prefetched for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    /// They will be read.
+    Read,
+    /// As for [`Region::prefetch_to_change`].
+    Change,
+}
+
+/// The most pairs that [`prefetch_burst`] takes. With their locks they fit in the nearest cache.
+pub const BURST: usize = 128;
+
+/// Starts fetching the next [`BURST`] of scattered `pairs` of lines. The two usually share a lock, or are the same.
+///
+/// A prefetch that misses the TLB holds up all behind it, and only those within a few hundred instructions overlap. So the
+/// addresses are worked out first, and then asked for in a loop that does nothing else.
+#[inline(always)]
+pub fn prefetch_burst<'a>(intent: Intent, pairs: impl Iterator<Item = (&'a Region, [u64; 2])>) {
+    let (mut burst, mut count) = ([[std::ptr::null::<SharedLine>(); 2]; BURST], 0);
+    for (addresses, (region, [one, other])) in burst.iter_mut().zip(pairs) {
+        if let Some(line) = region.lines_from(one).first() {
+            intent.prefetch(stripe(line));
+            *addresses = [line, std::ptr::from_ref(line).wrapping_byte_add(other.wrapping_sub(one) as usize)];
+        }
+        count += 1;
+    }
+    burst[..count].as_flattened().iter().for_each(|&line| intent.prefetch(line));
+}
+
+impl Intent {
+    #[inline(always)]
+    fn prefetch<T>(self, target: *const T) {
+        match self {
+            Intent::Read => prefetch(target),
+            Intent::Change => prefetch_to_change(target),
         }
     }
 }
@@ -516,7 +543,7 @@ fn prefetch<T>(target: *const T) {
 }
 
 #[inline]
-fn prefetch_to_change<T>(target: &T) {
+fn prefetch_to_change<T>(target: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: as above. The x86-64 processors that lack this instruction take it as doing nothing.
     unsafe {

@@ -89,13 +89,10 @@ impl Store {
         shared.effects.extend(runs.map(|run| Effect::Prefault(Arc::clone(&self.region), run)));
     }
 
-    /// Asks for the slot at `offset` to be brought into the cache.
+    /// What to prefetch of the slot at `offset`.
     #[inline]
-    pub fn prefetch_to_change(&self, offset: u64) {
-        self.region.prefetch_to_change(offset);
-        if self.bounds.slot_words > LINE_WORDS {
-            self.region.prefetch_to_change(offset + LINE_BYTES);
-        }
+    pub fn first_lines(&self, offset: u64) -> (&Region, [u64; 2]) {
+        (&self.region, [offset, offset + LINE_BYTES * u64::from(self.bounds.slot_words > LINE_WORDS)])
     }
 
     /// The stamp of the slot at `offset`.

@@ -6,13 +6,13 @@ use super::pass::Pass;
 use crate::Disorder;
 use crate::disorder::{Dice, linger};
 use farline_verbs::gather::{Gather, Pick};
-use farline_verbs::{Fault, LINE_BYTES, LINE_WORDS, Line, Region};
+use farline_verbs::{BURST, Fault, Intent, LINE_BYTES, LINE_WORDS, Line, Region, prefetch_burst};
 use std::ops::Range;
 use std::time::Duration;
 
-/// Memory is prefetched for this many operations at a time, so that their misses in the TLB overlap.
-const PREFETCH_BURST: usize = 32;
-/// Reading takes no lock that would wait for a prefetch, so its bursts are longer, and each leaves before the last is read.
+/// The lines of a WRITE are prefetched so many at a time.
+const WRITE_BURST: usize = 32;
+/// Reading takes no lock that would wait for a prefetch, so each of its bursts leaves before the last is read.
 const READ_BURST: usize = 64;
 
 /// The words of one operation, cut at the boundaries of lines.
@@ -152,11 +152,12 @@ impl Lines {
         let offsets = prefetching(region, prefetched, gather.offsets());
         if let Some(chain) = gather.chain {
             // The first pointers are followed ahead too. They lead to lines that another core has just written.
-            let prefetch_next = |offset| {
-                let next = chain.hop((region, offset), gather.block_words(), 0, onward_region);
-                next.inspect(|&next| onward_region.prefetch_both(next, prefetched));
-            };
-            for offset in ahead_of(offsets, gather.offsets(), 0, prefetch_next) {
+            let hop = |offset| chain.hop((region, offset), gather.block_words(), 0, onward_region);
+            let mut same = gather.offsets();
+            for (index, offset) in offsets.enumerate() {
+                if index.is_multiple_of(READ_BURST) {
+                    prefetch(onward_region, prefetched, same.by_ref().take(READ_BURST).filter_map(hop));
+                }
                 let (block, hops) = gather.follow((region, offset), onward_region);
                 self.gather_block(if hops == 0 { first } else { onward }, block, &picks, response, position);
                 position += words;
@@ -250,8 +251,8 @@ impl Lines {
         let mut ahead = order.clone();
         for (turn, line) in order.enumerate() {
             // A line's lock waits for the stores before it, so they had better not miss the cache.
-            if turn.is_multiple_of(PREFETCH_BURST) {
-                let burst = ahead.by_ref().take(PREFETCH_BURST);
+            if turn.is_multiple_of(WRITE_BURST) {
+                let burst = ahead.by_ref().take(WRITE_BURST);
                 burst.for_each(|line| target.region.prefetch_to_change(span.part(line).0));
             }
             if turn > 0 && self.takes_pause() {
@@ -273,8 +274,8 @@ impl Lines {
         found: &mut [u64],
     ) {
         // A CAS keeps later prefetches from starting, so they go in bursts.
-        for (offsets, found) in offsets.chunks(PREFETCH_BURST).zip(found.chunks_mut(PREFETCH_BURST)) {
-            offsets.iter().for_each(|&offset| target.region.prefetch_to_change(offset));
+        for (offsets, found) in offsets.chunks(BURST).zip(found.chunks_mut(BURST)) {
+            prefetch_burst(Intent::Change, offsets.iter().map(|&offset| (&*target.region, [offset; 2])));
             for (&offset, found) in offsets.iter().zip(found) {
                 *found = target.region.compare_and_swap(offset, expected, new);
             }
@@ -300,25 +301,20 @@ fn prefetching(
     distances: [u64; 2],
     offsets: impl Iterator<Item = u64> + Clone,
 ) -> impl Iterator<Item = u64> {
-    ahead_of(offsets.clone(), offsets, READ_BURST, move |offset| region.prefetch_both(offset, distances))
-}
-
-/// Yields `offsets`. Before each burst of them, it has called `prepare` with the `same` up to `lead` beyond that burst.
-#[inline(always)]
-fn ahead_of(
-    offsets: impl Iterator<Item = u64>,
-    mut same: impl Iterator<Item = u64>,
-    lead: usize,
-    prepare: impl Fn(u64),
-) -> impl Iterator<Item = u64> {
-    same.by_ref().take(lead).for_each(&prepare);
+    let mut ahead = offsets.clone();
+    prefetch(region, distances, ahead.by_ref().take(READ_BURST));
     offsets.enumerate().map(
         #[inline(always)]
         move |(index, offset)| {
             if index.is_multiple_of(READ_BURST) {
-                same.by_ref().take(READ_BURST).for_each(&prepare);
+                prefetch(region, distances, ahead.by_ref().take(READ_BURST));
             }
             offset
         },
     )
+}
+
+#[inline(never)]
+fn prefetch(region: &Region, distances: [u64; 2], burst: impl Iterator<Item = u64>) {
+    prefetch_burst(Intent::Read, burst.map(|offset| (region, distances.map(|distance| offset + distance))));
 }

@@ -6,15 +6,11 @@ use crate::model::ids::{Incarnation, ShardId};
 use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::node::store::Store;
 use crate::wire::log::ChunkMaker;
-use farline_verbs::prefetch_all;
+use farline_verbs::{BURST, Intent, prefetch_all, prefetch_burst};
 use std::ops::Range;
 
 /// A shard's part of a large cut is logged in chunks of about this size.
 const CHUNK_BYTES: usize = 256 << 10;
-
-/// Slots are prefetched in bursts of this many. A miss in the TLB holds a prefetch up, above all in a
-/// virtual machine, and only misses that are close together in the code overlap.
-const PREFETCH_BURST: usize = 32;
 
 /// A step ends early when its slots have come to this much for each record that it may take.
 const STEP_BYTES_PER_RECORD: usize = 256;
@@ -62,18 +58,15 @@ impl Lane {
         let Lane { plan, history, slot, .. } = self;
         let (mut first, mut bytes) = (done, 0);
         while first < end && bytes / STEP_BYTES_PER_RECORD < work.step_records {
-            let burst = &plan.records()[first..end.min(first + PREFETCH_BURST)];
+            let burst = &plan.records()[first..end.min(first + BURST)];
             first += burst.len();
             let served = || burst.iter().filter(|record| work.role.duty(record.shard).serves);
-            for record in served() {
-                work.stores[usize::from(record.store)].prefetch_to_change(record.offset);
-                prefetch_all(
-                    work.gathered
-                        .bytes()
-                        .get(record.first_operands()..=record.first_operands())
-                        .unwrap_or_default(),
-                );
-            }
+            let lines = |record: &Planned| {
+                let operands = record.first_operands();
+                prefetch_all(work.gathered.bytes().get(operands..=operands).unwrap_or_default());
+                work.stores[usize::from(record.store)].first_lines(record.offset)
+            };
+            prefetch_burst(Intent::Change, served().map(lines));
             for record in served() {
                 let words = work.stores[usize::from(record.store)].bounds.slot_words;
                 bytes += 8 * words;

@@ -12,9 +12,7 @@ use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
 use crate::node::store::{Store, Tables};
 use crate::wire::edits::apply_runs;
 use crate::wire::log::{Chunk, Entry};
-
-/// So many slots are prefetched together, so that their misses in the cache overlap.
-const PREFETCH_BURST: usize = 32;
+use farline_verbs::{BURST, Intent, prefetch_burst};
 
 /// Applies one lane's share of `fetched`, in order.
 pub fn replay(
@@ -35,13 +33,13 @@ pub fn replay(
             base.has(entry.table, entry.offset).then_some((store, chunk, entry))
         })
     });
-    let (mut burst, mut slot) = (Vec::with_capacity(PREFETCH_BURST), Vec::new());
+    let (mut burst, mut slot) = (Vec::with_capacity(BURST), Vec::new());
     loop {
-        burst.extend(entries.by_ref().take(PREFETCH_BURST));
+        burst.extend(entries.by_ref().take(BURST));
         if burst.is_empty() {
             return;
         }
-        burst.iter().for_each(|(store, _, entry)| store.prefetch_to_change(entry.offset));
+        prefetch_burst(Intent::Change, burst.iter().map(|(store, _, entry)| store.first_lines(entry.offset)));
         burst.drain(..).for_each(|entry| replay_entry(tables, entry, history, &mut slot));
     }
 }
