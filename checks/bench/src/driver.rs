@@ -24,6 +24,9 @@ use crate::tickets;
 use crate::trace::TENTH_NS;
 use crate::worker::{Assignment, DRAIN_NS, Schedule};
 
+/// All of a visit's.
+const PREFETCHED_RECORDS_MAX: usize = 7;
+
 /// Which waits an operation's wait is counted among.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -232,6 +235,9 @@ impl<'run> Driver<'run> {
     pub fn next_answer(&mut self) -> Option<(usize, Answer)> {
         let completion = self.completions.pop_front()?;
         let tag = tag_of(&completion);
+        if let Some(Completion::Read { result: Ok(next), .. }) = self.completions.get(1) {
+            next.pieces(0..next.len().min(PREFETCHED_RECORDS_MAX)).for_each(prefetch_all);
+        }
         let flight = self.flights[tag].take().expect("an operation is answered once");
         self.in_flight -= 1;
         let answer = match completion {

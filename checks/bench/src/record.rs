@@ -141,7 +141,9 @@ impl Keys {
     /// Whether all twelve words belong to one state of this record.
     #[inline]
     pub fn is_whole(self, id: u64, record: &Record) -> bool {
-        checks(self.of(id), record) == [record.0[6], record.0[7], record.0[8], record.0[11]]
+        // Comparing them as arrays would wait for the stores that make those.
+        let ([label, total, balance, seal], words) = (checks(self.of(id), record), &record.0);
+        (label ^ words[6]) | (total ^ words[7]) | (balance ^ words[8]) | (seal ^ words[11]) == 0
     }
 
     /// A record's term in the table's fingerprint, which is the sum of these.

@@ -34,9 +34,14 @@ impl Scramble {
 
     #[inline]
     pub fn apply(&self, mut value: u64) -> u64 {
+        let step = |value: u64| {
+            let half = self.fold(value.wrapping_add(self.offset).wrapping_mul(self.factors[0]));
+            self.fold(half.wrapping_mul(self.factors[1]))
+        };
         loop {
-            value = self.fold(value.wrapping_add(self.offset).wrapping_mul(self.factors[0]));
-            value = self.fold(value.wrapping_mul(self.factors[1]));
+            // A step that may be needless costs less than a branch that often goes wrong.
+            value = step(value);
+            value = std::hint::select_unpredictable(value < self.size, value, step(value));
             if value < self.size {
                 return value;
             }
