@@ -6,6 +6,7 @@ use super::holds::{HoldIndex, Holds};
 use super::policy::{CREDIT_MEMORY, RESERVATIONS_MAX, RESERVED_WORDS_MAX, RESTS_AFTER_WASTE, WASTE_MAX};
 use crate::Time;
 use crate::client::context::Shared;
+use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::ids::WaveNumber;
 use crate::model::lines::Lines;
 use crate::model::table::Place;
@@ -87,6 +88,7 @@ impl Reservations {
         while let Some(Unsent { place, lines, .. }) =
             self.unsent.pop_front_if(|it| it.reads <= reads && sent.words < room_words)
         {
+            holds.prefetch_bucket(self.unsent.get(4 * PREFETCH_AHEAD).map(|later| later.place));
             if let Some(index) = suits(place).then(|| holds.reserve(place, lines)).flatten() {
                 self.holds.push_back(index);
                 (sent.count, sent.words) = (sent.count + 1, sent.words + lines.words());

@@ -2,6 +2,7 @@
 
 use crate::model::ids::TableId;
 use crate::model::table::{Place, TABLE_BYTES_MAX};
+use farline_verbs::prefetch_all;
 
 const CELL_BITS: u32 = 10;
 
@@ -32,6 +33,13 @@ impl Added {
         match self.mark.checked_add(TABLE_BYTES_MAX) {
             Some(mark) => self.mark = mark,
             None => *self = Added::default(),
+        }
+    }
+
+    /// Asks for all the cells, if so many `records` would touch most of their lines.
+    pub fn prepare_for(&self, records: usize) {
+        if 4 * records >= Added::CELLS {
+            prefetch_all(&self.cells[..]);
         }
     }
 

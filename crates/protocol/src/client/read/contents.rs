@@ -126,6 +126,7 @@ impl Contents {
         number(&mut column.rows, self.records() as u32);
         // A longer read would overrun the cells, and pay for each lookup with few finds.
         let looks_for_repeats = column.places.len() <= 2 * Added::CELLS * column.rows.len();
+        added.prepare_for(if looks_for_repeats { column.places.len() } else { 0 });
         let mut rest = &column.places[..];
         while let Some(&first) = rest.first() {
             let (start, mut requests) = (self.records() as u32, fanout.of_table(first));

@@ -12,6 +12,7 @@ use crate::model::ids::TableId;
 use crate::model::slot::Words;
 use crate::model::table::Place;
 use crate::model::update::Change;
+use farline_verbs::prefetch_all;
 use farline_verbs::rules::Rule;
 
 /// So many recent entries are remembered, so that a popular counter's additions are summed.
@@ -48,6 +49,10 @@ pub(super) struct Commuting {
 
 impl Commuting {
     pub fn clear(&mut self) {
+        // A batch like the last would miss most lines of these, one after another.
+        if 16 * self.columns.list.iter().map(|it| it.rows.len()).sum::<usize>() >= self.recent.len() {
+            prefetch_all(&self.recent);
+        }
         self.columns.clear();
         self.is_over = false;
         self.use_index.reset(self.uses.len());
