@@ -197,6 +197,20 @@ The simulator's weather gives a p99 of 114 ms where calm real machines give 241,
 1. Which stage do the slowest 1% of moves and large calls wait in, on which machines, and how does that change with the relay's pacing?
 2. What does the detector hold against the members that it sets aside while 2 billion records are loaded?
 
+### The sixth look
+
+This draw lost only 2 to 5% of its time, and its worst machines 20 to 40%. `adaacbe0` loaded 2 billion records in 87 s and set nobody aside, so the second question stayed open.
+It then made **7.88 million moves and 55 million reads a second for 10 s, with a p99 of 143 ms**: 7 for the lock, 28 for the posts and 50 for the commit, as means.
+
+On 128 million records, more writes of the relay lost: 6.3 to 6.8 million with 3,500 a second, 5.2 to 6.2 with 5,000, and 4.6 to 5.3 with 7,000. The guess had been that a good draw would want more.
+**The queue is in the sequencer's link.** That machine's bare trips took twice the median's, and a commit crosses its link six times. Of the slowest moves, 45% had lost a lock, and 40% were the four slowest machines' own.
+
+The next questions are these.
+
+1. Which ways of sparing the sequencer's link, and of ending the wait of a lock's losers, gain by themselves?
+2. What do the arbiter's stocktaking and `louvain`'s fewer meetings gain?
+3. Is the rate kept after machines are lost, now that the steadiest members are the spares?
+
 ## One machine
 
 This is `0dc8cf44` in turn with 3f631199 on 32 quiet cores, with five nodes and three runs of 4 s each.
