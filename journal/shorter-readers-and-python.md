@@ -7,7 +7,7 @@ tables, decimals and `--comments`. The counts are all lines of all files in thes
 
 | Part | Folders | 3f631199 | Before | After |
 |---|---|--:|--:|--:|
-| Group library | `crates/group/src` | 4,770 | 4,654 | 4,642 |
+| Group library | `crates/group/src` | 4,770 | 4,654, then 4,803 with [cheaper meetings](cheaper-meetings.md) | 4,754 |
 | Python package | `bindings/python/python`, `bindings/python/src` | 5,912 | 6,106 | 5,902 |
 | File readers | `crates/files/src`, `crates/graph/src/input`, `crates/cli/src/files` | 8,908 | 9,181 | 8,901 |
 
@@ -17,6 +17,7 @@ A search for repeated lines found almost nothing. The repeats were of logic, in 
 
 - **Readers.** Graphs and tables each had their own type for a cell, and a third served both for integers. Parquet's columns were decoded in four places, NumPy's cells in two, and
   rows that go on in the next line were joined in two. Each is now written once, in `crates/files`. That is about 270 of the lines.
+- **Groups.** A partition's number is checked in one place, and two wrappers went.
 - **Python.** Two compiled helpers became a few lines of Python. Arrays are returned through one type, the exceptions are listed once, what is in flight waits in one way, a table's
   layout is that of all its fields, and `all_reduce` is one call. A member with a mask gives another shape, so `Group::differ` has gone. About 30 lines went only because shorter types let a signature fit one line.
 

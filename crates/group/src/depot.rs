@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Group;
 use crate::meeting::{Session, call};
 use crate::pages::{self, PAGE_BYTES};
-use crate::tables::Tables;
+use crate::tables::{Tables, check_partition};
 
 const PREFIX: &str = "depot/";
 const OFFSET_BYTES: usize = size_of::<u64>();
@@ -69,12 +69,7 @@ impl Group {
         depot: Depot,
         partitions: &[usize],
     ) -> Result<Vec<Vec<u8>>> {
-        if let Some(partition) = partitions.iter().find(|&&it| it >= depot.partitions) {
-            return Err(Error::Invalid(format!(
-                "the depot has no partition {partition} among {}",
-                depot.partitions
-            )));
-        }
+        partitions.iter().try_for_each(|&it| check_partition(it, depot.partitions))?;
         let (tables, session) = (self.tables.clone(), self.session(client)?);
         let (table, guard) =
             (&session.find(client, &tables, depot)?, session.generation.record_of(session.rank));

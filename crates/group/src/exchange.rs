@@ -8,6 +8,7 @@ use farline::{Client, Error, Result};
 use crate::Group;
 use crate::heads::Heads;
 use crate::meeting::{Session, call};
+use crate::tables::check_partition;
 
 /// How many members one hop can reach. Two hops serve over 8,192.
 const RADIX_MAX: usize = 96;
@@ -159,12 +160,7 @@ impl Session {
         let generation = std::sync::Arc::clone(&self.generation);
         let (owners, size, rank) = (&generation.layout.owners, generation.size(), self.rank);
         for (partition, bytes) in own {
-            if *partition as usize >= owners.len() {
-                return Err(Error::Invalid(format!(
-                    "there is no partition {partition} among {}",
-                    owners.len()
-                )));
-            }
+            check_partition(*partition as usize, owners.len())?;
             if u32::try_from(bytes.as_ref().len()).is_err() {
                 return Err(Error::Invalid("a parcel must be smaller than 4 GiB".into()));
             }

@@ -318,7 +318,7 @@ impl<'a> Member<'a> {
         };
         if head.generation == 0 && self.beaten.is_none_or(|last| last.elapsed() >= plan.beat()) {
             self.beaten = Some(Instant::now());
-            self.tables.roster.beat(&mut self.client, seat.number)?;
+            self.tables.roster.beat(&mut self.client, seat.number, 1)?;
         }
         if head.phase == Phase::Changing {
             return self.help_change(&head);

@@ -14,7 +14,7 @@ use crate::Group;
 use crate::exchange::Parcels;
 use crate::meeting::{Session, call};
 use crate::pages::{self, PAGE_BYTES};
-use crate::tables::{Tables, check_name, insist, unless_dropped};
+use crate::tables::{Tables, check_name, check_partition, insist, unless_dropped};
 
 pub const INDEX: &str = "index";
 const EXTENT_PAGES_MIN: u64 = 256;
@@ -263,12 +263,7 @@ impl Group {
     pub fn kept(&mut self, client: &mut Client, name: &str, partition: u32) -> Result<Kept> {
         check_name("kept parcels", name)?;
         let tables = self.tables.clone();
-        if partition >= tables.plan.partitions {
-            return Err(Error::Invalid(format!(
-                "there is no partition {partition} among {}",
-                tables.plan.partitions
-            )));
-        }
+        check_partition(partition as usize, tables.plan.partitions as usize)?;
         let session = self.session(client)?;
         let (shelf, guard) =
             (session.shelf(client, &tables, name)?, session.generation.record_of(session.rank));

@@ -110,7 +110,7 @@ impl Group {
         combine: impl FnMut(T, T) -> T,
     ) -> Result<T> {
         self.together(client, |session, client| {
-            session.reduce(client, call("all_reduce_with", ()), value, combine)
+            session.combine(client, call("all_reduce_with", ()), value, SHORT_BYTES, combine)
         })
     }
 
@@ -135,7 +135,7 @@ impl Session {
         let call = call("all_reduce", (T::NAME, values.len(), shape, operation));
         let combine =
             |one: Vec<T>, other| one.into_iter().zip(other).map(|(a, b)| operation.combine(a, b)).collect();
-        self.reduce(client, call, values.to_vec(), combine)
+        self.combine(client, call, values.to_vec(), SHORT_BYTES, combine)
     }
 
     pub fn gather<T: Serialize + DeserializeOwned>(
@@ -149,16 +149,6 @@ impl Session {
             lower.extend(higher);
             lower
         })
-    }
-
-    pub fn reduce<T: Serialize + DeserializeOwned>(
-        &mut self,
-        client: &mut Client,
-        call: u64,
-        value: T,
-        combine: impl FnMut(T, T) -> T,
-    ) -> Result<T> {
-        self.combine(client, call, value, SHORT_BYTES, combine)
     }
 
     /// Unless the group is huge, one meeting is enough if no value is longer than `short_bytes`.

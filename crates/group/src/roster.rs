@@ -189,8 +189,9 @@ impl Roster {
         commits(client, update.add(HEAD, self.seated, 1))
     }
 
-    pub fn beat(&self, client: &mut Client, seat: u32) -> Result<()> {
-        insist(client, Update::new().add(id(seat), self.seated, 1)).map(drop)
+    /// With a `count` of zero it changes nothing, and takes as long as a beat would.
+    pub fn beat(&self, client: &mut Client, seat: u32, count: u32) -> Result<()> {
+        insist(client, Update::new().add(id(seat), self.seated, count)).map(drop)
     }
 
     /// The signs of life in these seats, unless one of them has been given up, or the group has begun.
@@ -203,11 +204,6 @@ impl Roster {
                 .then(|| records.get(index, self.seated))
         };
         Ok(seats.iter().zip(1..).map(beats).collect())
-    }
-
-    /// Changes nothing, and takes as long as a beat in this seat would.
-    pub fn touch(&self, client: &mut Client, seat: u32) -> Result<()> {
-        insist(client, Update::new().add(id(seat), self.seated, 0)).map(drop)
     }
 
     /// Frees seats, unless `generation` is past. With a cause they are its members', and it ends.

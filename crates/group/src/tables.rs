@@ -49,6 +49,11 @@ pub fn check_name(what: &str, name: &str) -> Result<()> {
     Ok(())
 }
 
+pub fn check_partition(partition: usize, count: usize) -> Result<()> {
+    let refusal = || Error::Invalid(format!("there is no partition {partition} among {count}"));
+    (partition < count).then_some(()).ok_or_else(refusal)
+}
+
 /// Sends an update of the group's own records again if a pause has ended it. The guard or its conditions make up for its being late.
 pub fn insist(client: &mut Client, update: &Update) -> Result<Outcome> {
     loop {
@@ -100,24 +105,13 @@ fn provide_roster(client: &mut Client, name: &str, plan: &Plan) -> Result<Option
         }
         let owner = getrandom::u32().map_err(|error| std::io::Error::other(error.to_string()))?;
         let layout_pages = (8 * plan.seats() as usize + 3 * plan.partitions as usize) / PAGE_BYTES + 2;
-        create(
-            client,
-            owner,
-            &format!("{name}/{BOARD}"),
-            &pages::schema(),
-            LAYOUT_PAGE + layout_pages as u64,
-        )?;
+        create(client, owner, &own, &pages::schema(), LAYOUT_PAGE + layout_pages as u64)?;
         return Ok(None);
     };
     if roster.is_none() {
+        let own = format!("{name}/{ROSTER}");
         if unless_dropped(pages::read_value::<Layout>(client, &board, LAYOUT_PAGE))?.flatten().is_none() {
-            create(
-                client,
-                board.as_owner(),
-                &format!("{name}/{ROSTER}"),
-                &Roster::schema(),
-                Roster::size(plan),
-            )?;
+            create(client, board.as_owner(), &own, &Roster::schema(), Roster::size(plan))?;
         } else if Listing::take(client, name)?.find(ROSTER)?.is_none() {
             // The group had begun, so an operator has dropped its roster.
             client.drop_table(&board)?;

@@ -118,10 +118,7 @@ pub fn call_roll(
     for _ in 0..beats {
         let Some(awaited) = silent.first() else { break };
         std::thread::sleep(beat);
-        match own {
-            Some(own) => roster.beat(client, own.number)?,
-            None => roster.touch(client, awaited.number)?,
-        }
+        roster.beat(client, own.unwrap_or(*awaited).number, own.is_some().into())?;
         let Some(now) = roster.beats(client, &seats)? else { return Ok(false) };
         silent =
             (0..seats.len()).filter(|&index| now[index] == before[index]).map(|index| seats[index]).collect();
