@@ -17,11 +17,14 @@ use farline_verbs::rules::Rule;
 use farline_verbs::{Outbox, Region};
 use std::sync::Arc;
 
+/// Where cuts overlap, so do the questions to a spare. Its news would otherwise wait for a whole trip of the slowest.
+const QUESTIONS_MAX: usize = 4;
+
 #[derive(Debug)]
 struct Spare {
     member: MemberIndex,
-    /// The question that is under way.
-    serial: Option<u32>,
+    /// The questions that are under way.
+    serials: Vec<u32>,
     /// When it was asked the oldest question that it has not answered in full, and the batches that are left of that.
     asked_at: Option<Time>,
     owed: Vec<Batches>,
@@ -60,7 +63,7 @@ impl Imaging {
     pub fn new(role: &Role, control: &Arc<Region>) -> Imaging {
         let spare = |&member| Spare {
             member,
-            serial: None,
+            serials: Vec::new(),
             asked_at: None,
             owed: Vec::new(),
             has_news: false,
@@ -127,10 +130,11 @@ impl Imaging {
     }
 
     pub fn on_response(&mut self, now: Time, label: Label, words: Option<&[u64]>) {
-        let Some(spare) = self.spares.get_mut(label.part).filter(|it| it.serial == Some(label.serial)) else {
+        let Some(spare) = self.spares.get_mut(label.part).filter(|it| it.serials.contains(&label.serial))
+        else {
             return;
         };
-        spare.serial = None;
+        spare.serials.retain(|&serial| serial != label.serial);
         let Some(Ok(Response::Imaged(answer))) = words.map(message::decode) else {
             (spare.has_news, spare.next_question) = (true, now + RETRY_INTERVAL);
             return;
@@ -156,6 +160,7 @@ impl Imaging {
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
         let has_news = std::mem::take(&mut self.has_news);
         let interval = least_question_interval(self.spares.len());
+        let questions_max = if role.lagging_max > 0 { QUESTIONS_MAX } else { 1 };
         if has_news {
             self.asks_ahead_until = shared.now + RETRY_INTERVAL_MAX;
         }
@@ -163,7 +168,7 @@ impl Imaging {
             spare.has_news |= has_news;
             let is_wanted = spare.has_news
                 || (shared.now < self.asks_ahead_until && shared.is_due(spare.next_question_ahead));
-            if !is_wanted || spare.serial.is_some() || !shared.is_due(spare.next_question) {
+            if !is_wanted || spare.serials.len() >= questions_max || !shared.is_due(spare.next_question) {
                 continue;
             }
             let unanswered = |(writer_id, progress): (u16, &Option<Progress>)| {
@@ -179,11 +184,9 @@ impl Imaging {
                 (spare.asked_at, spare.owed) = (Some(shared.now), ready.clone());
             }
             let question = ImageQuestion { cluster: role.map.cluster, epoch: role.map.epoch, ready };
-            let tag = tags::tag(
-                purpose::IMAGING,
-                *spare.serial.insert(shared.serials.take(purpose::IMAGING)),
-                index,
-            );
+            let serial = shared.serials.take(purpose::IMAGING);
+            spare.serials.push(serial);
+            let tag = tags::tag(purpose::IMAGING, serial, index);
             outbox.priority_rpc(
                 role.peer(spare.member),
                 tag,
