@@ -72,3 +72,4 @@ On 64 real machines at aa2d1790, a commit of `bounded` took 121 ms against 27 fo
 A batch waits for the slowest of its values. A round of requests to 64 members puts the next off by 32 ms, and a request that is late is given up, so its values wait for that next round even if its answer comes just afterwards.
 A build in which the late answer still counts, and the repetition goes at once, was to be raced in the fleet. Every draw, old and new, was ended after 100 s without a figure, so it was not taken in.
 It must not take a late answer for a value that has meanwhile come, been forgotten and been awaited again.
+It was later built and raced, and gained nothing. [The wait for values had another cure](stocktaking.md).

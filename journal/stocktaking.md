@@ -7,7 +7,7 @@ We had blamed the sequencer's thread and link, and meant to move the arbiter or 
 
 | What a guarded move costs the sequencer | Each | The limit |
 | --- | --- | --- |
-| Its thread, if the values are there | 15 to 44 ns to hear, and up to 120 ns to find, which other threads share | Over 10 million a second |
+| Its thread, if the values are there | 28 to 44 ns to hear. Other threads share the 11 to parse and the 60 to 84 to find. | About 10 million a second |
 | Its link | 11 bytes in, and one bit to each of 63 members | About 6 million a second, with 110 MB/s to spare of 225 |
 | A value that it lacks | About 0.5 µs to ask for and learn, and **a wait for its whole batch** | See below |
 
@@ -35,7 +35,7 @@ In the seventh it was still 640 of 840, although the lookups had fallen from 114
 A replica goes through up to 262,144 rows of one shard, and answers with the values that are not zero. A counter of those rows that has no entry is then known to be zero.
 A sparse field, such as the sizes of the 1% of records that are communities, costs about four bytes for each value.
 
-**Lookups pay for it**, shard by shard, as one rents skis before buying: one lookup for 1,024 rows or 32 values. So the bulk costs about as much as the lookups that came before it,
+**Lookups pay for it**, shard by shard, as one rents skis before buying: one lookup for 1,024 rows or 32 values. So the bulk costs the sequencer at most about ten times as much as the lookups that came before it,
 and a program that tests a few counters of a huge table causes none. There is no timer and no setting.
 
 It holds only while every change reaches an entry that is kept, which `model/guarded/stocktaking.pml` checks. So it starts over after a blind batch has changed a counter with no entry, and ends once the cache has been full.
@@ -58,5 +58,19 @@ Its bounds are never false, so its cuts carry no bits. Its table is folded to a 
 | `bounded`, before | 9.36 | 77 / 121 | 46 |
 | Late answers count | 9.44 | 77 / 123 | 46 |
 | And lookups are repeated sooner | 9.34 | 77 / 122 | 46 |
+| **And the arbiter takes stock** | 10.22 | 68 / 113 | 38 |
 | A bound: every value is there for nothing | 10.25 | 67 / 114 | 37 |
 | And petitions do not wait for the combiner | 10.12 | 67 / 118 | |
+
+So stocktaking gains all that there was to gain from values. The quicker repetition shows no gain there. It stays because it adds no state but the ticket, and real machines stall for longer than the recorded ones.
+What is left between 38 and 27 ms is the petitions' bytes on the sequencer's link.
+
+On nine local nodes with 30 million records, 39,000 lookups paid for all 300,000 values within the first second. After that there was no lookup, and no petition was put off for a value.
+The rate there is bound by the cores, and showed no gain. Taking a value in bulk costs the sequencer 130 to 180 ns, and 9 ms for the worst answer, in a test build on a busy machine.
+
+**On one machine nothing stands out.** On four cores a committed move cost 10.3 CPU-µs against 8.2 for `moves`, and the profiles are alike. Two fifths of the difference is the moves that are refused for the limit, which do not count.
+
+## Tests
+
+Each of five clauses was taken out by hand, and a test of its own then failed: starting over after a blind change, ending when the cache is full, waiting for a blind change to settle, the ticket, and the late answer.
+The simulator's arbiter has room for six values, so its stocktaking ends at once. `farline-simulate --keep-values` gives it room. With those clauses out, 2 of 90 such seeds found a wrong answer.
