@@ -79,6 +79,7 @@ impl Client {
     pub fn connect_with(cluster: &str, options: Options) -> Result<Client> {
         let mut client = Client::new(cluster, options, true)?;
         client.connection.await_turn();
+        crate::heap::grow_ahead();
         client.connection.driver().is_connecting = true;
         let timeout = client.connection.options.timeout;
         client.set_timeout(timeout.saturating_sub(client.connection.opening_took));

@@ -46,6 +46,7 @@ mod field;
 mod fields;
 mod forks;
 mod guard;
+mod heap;
 mod history;
 mod in_hand;
 mod intake;
