@@ -18,6 +18,25 @@ With the further places it looked twice, even where F is 0 and nobody uses those
 | With the fix, 12 runs in turn with those | 2.7 | 1, of 6.1 s |
 | With the fix, 24 more | 2.6 | None |
 
-**What is left.** About one run in 36 still misses, as one in 36 did before. The logs of a bad run show why the misses cluster near 6 s. On full cores, a thousand writers join and are evicted as silent before they have heard of it,
-once in each 1.1 s, until the frozen member is replaced at 5 s. That is the [known issue](../docs/known-issues.md#thousands-of-clients-that-fill-the-nodes-cores-can-wait-for-over-5-s) of thousands of clients.
-Its cure is a rule for admitting writers no faster than they are heard, and not less work for the spare. The test is unchanged.
+**What was left.** About one run in 36 still missed, as one in 36 did before. The logs of a bad run have a thousand writers evicted as silent in each second, and the misses end when the frozen member is replaced at 5 s.
+So the guess was that writers must be admitted no faster than they are heard. That was wrong.
+
+## The misses were queues for a lock of the kernel
+
+Two busy loops in a session of their own take up to half of the four cores, and make about half of the runs miss. Each client then recorded its responses, and its thread's times from `schedstat`.
+
+- The slowest updates had one gap of 2 to 4 s, in which the client was never driven. Over their 4.9 s they had run for 3 ms, waited 1.1 s for a core, and slept for the rest. The evictions had nearly ceased meanwhile.
+- The first guess was the growth of the table of descriptors, which waits for RCU. Samples of `wchan` showed that only twice, and before the fault. They showed up to 8% of all threads in `mprotect`.
+- glibc grows a thread's heap by `mprotect`, by just what is needed, under the process's `mmap_lock`. The callers were the buffers of new links and the decoding of the new map. Each heir of that lock first waits for a core behind 500 threads, so ten of them take seconds.
+
+A client now allocates and frees 2 MiB when it connects. glibc keeps those pages writable, so the heap grows again without the kernel. These are the longest waits in seconds, with the busy loops, and each pair in turn.
+
+| Change | With it | Without it |
+| --- | --- | --- |
+| `MALLOC_TOP_PAD_=8000000`, as a trial of the cause | 4.2, 4.4, 2.8, 2.1, 1.6 | 5.3, 7.1, 4.9, 3.6, 2.5 |
+| Growing the heap ahead | 3.8, 3.8, 4.1, 5.2, 3.9, 2.6 | 6.5, 7.6, 3.4, 7.5, 4.0, 2.3 |
+
+No thread was seen in `mprotect` after that. A library must not call `mallopt`, which would change the whole program's allocator. The test is unchanged.
+
+**What is left.** One of the six still missed. Its slowest clients had waited 2.3 s for a core, and slept in a futex, which is probably the lock of a heap that two threads share.
+How often the test now misses without the busy loops is not known, since that takes hundreds of runs. It stays a [known issue](../docs/known-issues.md#thousands-of-clients-that-fill-the-nodes-cores-can-wait-for-over-5-s).

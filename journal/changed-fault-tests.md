@@ -55,7 +55,29 @@ were written. Their checks are the same, but they say nothing of today's default
 `every_one_of_128_writers_that_are_stopped_learns_its_outcomes` failed in 13 of 32 runs on full cores. The one failure that was read had 117 writers that noticed their eviction, where it needed all of its first 120.
 The likely cause, which has not been proved, is that a pushed acknowledgement can carry all of a writer's outcomes before it stops.
 
-It now has 160 writers, of which 120 must notice as before. An outside reader found that looser on evictions, so the cluster's own count must also reach 152.
+It now has 160 writers, of which 120 must notice as before. An outside reader found that looser on evictions, so the cluster's own count had to reach 152 too.
+That proved nothing, since it counted every eviction of the run, and a writer on full cores has several. The test now waits, before any writer goes on, until the sequencer has no session left. So all 160 are evicted.
+
+## The changes that had only had a quick look
+
+These too were read by somebody who had written none of them.
+
+| Change | Verdict |
+|---|---|
+| The audit of the lock words under E (c99b4054) | Stricter. It only adds checks. Its second look is for the locks that the last read has reserved. |
+| The judge accepts an empty founding (6936e3be, c80bba35). | **Weaker, and restored.** It is right to accept one if nothing was ever durable. But it then skipped two rules: the old cluster must not serve beside the new, and none may begin unasked while a member lives. It also kept the operator's order, and the excuse below, for the next return. Every founding now meets those rules. The first 300 seeds with power cuts pass, and so do 557, 1081 and 1520. |
+| The judge excuses a process that is on no label (5e76eaed). | As strict as P10, which proves a member's end by its disk's label. It needs a fault of that disk in the process's life, and excuses only the need for an operator. All that was durable is still due. |
+| The simulator's operator runs `repair` (f1526b27). | As strict. It does so once, after the 60 s, if the store is in doubt and something else was lost too. A cluster that is whole must still come back unaided, and all that was durable is still due. |
+| `start/resuming` stops with `--checkpoint`. | As strict. Those tests are of the return from a checkpoint, which a plain stop no longer takes. They say nothing of a stop into the logs, which `start/logged` and the walk have. |
+| Two removals of a log's folder are tried until they succeed. | As strict, since the folder is gone before the test goes on. Two more tests of `redo` removed it under a running node with one try, and now do the same. |
+| The walk's copies of a disk are tried five times. | As strict. A copy of a log that changes meanwhile is no kinder than an old disk. |
+
+## Rigs that failed rarely
+
+- `Wire::shape` took any answer but a description for a failure. A node answers `NotNow` between two maps, and `Blocked` until it hears from a member again, so the rig now asks again as a client does.
+  Which of the two failed `a_partial_replica_that_may_have_missed_the_last_cut_serves_nothing_stale` is not known. The rig now prints them, and 18 runs on busy cores had neither.
+- Three test programs had the test of `new_seeds`, and rewrote the same files at once. Each now has its own folder.
+- The walk's operator now runs the `repair` that `status` asks for. Those walks used to end as stalled, and are now judged to their end.
 
 ## Labels that are replaced before the last step
 

@@ -66,7 +66,7 @@ None lost anything. Three failed, all in the simulator itself. In 31000000557 an
 In 31000001520 etcd had gone back, and the simulated operator did not know the `repair` that `status` asks for.
 
 The walk ran 46 seeds with power cuts, four of them with fewer steps, against a target of 200. None broke a promise. Five stalled. Four of those were three machines of which one rebooted as etcd forgot,
-which needs a repair without the log too. In seed 31, etcd found no quorum after two machines came back with old disks, and the cause of that is not known.
+which needs a repair without the log too. In seed 31, etcd did not answer after two machines came back with old disks. That was [bug 305](bugs/bug-305-etcd-storm-after-a-power-cut.md#in-the-walk), and not the disks.
 
 ## What is left
 

@@ -23,3 +23,8 @@ A limit of one handshake at a time for each member was not built. The handshakes
 
 **What is left.** The first restores still fail, probably because one prompt answer restores a thread's pace. The supervisor's and the
 lookout's threads could be patient, but C10 counts on the lookout's promptness.
+
+## In the walk
+
+Seed 31 with the redo log stalls in the same way if its eight machines have under one core between them. All five members of etcd ran, and logged only calls that their callers had given up, up to 29 in a second.
+It lasted for all of the walk's 150 s, probably since the walk's readers and writers are commands. Each is a new process, which has not learnt to slow down. Nothing was lost.

@@ -10,7 +10,7 @@ use farline_admin::Admin;
 use farline_protocol::model::limits::FORWARDED_MAX;
 use farline_transport::Disorder;
 
-use crate::common::{cluster, connect};
+use crate::common::{cluster, connect, wait_until};
 use crate::own_process::{has_run_alone, stop_for};
 
 const WRITERS: usize = 160;
@@ -54,6 +54,10 @@ fn every_one_of_many_writers_that_are_stopped_learns_its_outcomes() {
         stopped.fetch_add(1, SeqCst);
         if all_have_stopped.wait().is_leader() {
             stop_for(Duration::from_secs(2));
+            let mut operator = connect(&cluster);
+            wait_until("every writer has been evicted", || {
+                operator.status().unwrap().nodes.iter().any(|node| node.activity.writers == Some(0))
+            });
         }
         all_have_stopped.wait();
         while writer.in_flight() > 0 {
@@ -67,8 +71,5 @@ fn every_one_of_many_writers_that_are_stopped_learns_its_outcomes() {
         evicted.load(SeqCst) >= EVICTED_MIN,
         "only {evicted:?} writers were evicted with updates under way"
     );
-    let nodes = client.status().unwrap().nodes;
-    let evictions: u64 = nodes.iter().flat_map(|node| node.activity.totals.evictions).sum();
-    assert!(evictions >= MOST, "the cluster has evicted only {evictions} writers");
     assert_eq!(client.read(&table, &[0]).unwrap().get(0, value), committed.load(SeqCst));
 }
