@@ -12,7 +12,7 @@ use super::atlas::Atlas;
 use super::choosing::{self, Choice};
 use super::level::{BLANK, Fetch, Level, Marks, Moves};
 use super::numbering::Numbering;
-use super::share::Share;
+use super::share::{Scale, Share};
 use crate::crew::Crew;
 
 /// The most visits that one read may serve.
@@ -27,6 +27,8 @@ const LANE_VISITS_MIN: usize = 1024;
 const LANE_LINKS_MIN: usize = 12_000;
 /// The most vertices that are visited [in turn](AtOnce::InTurn) by one read.
 pub const IN_TURN_MAX: usize = 2 * LANE_VISITS_MIN - 1;
+/// A level with no more than those has few records to read, however many links a block follows.
+const IN_TURN_LINKS_MAX: usize = 1 << 18;
 const VERTICES_IN_FLIGHT: RangeInclusive<usize> = 16_384..=49_152;
 
 /// In the place of a total that has not come. No true one is negative.
@@ -102,6 +104,21 @@ pub struct Visit {
     row_start: usize,
 }
 
+/// How a choice differs from the plain one.
+#[derive(Clone, Copy)]
+pub struct Bias {
+    /// See [`choosing::choose`].
+    pub near_tie: f64,
+    /// What the vertex's own total lacks of its degree.
+    pub unentered: u64,
+    /// The share of its links that the visit follows. Chance alone would put as few in each community.
+    pub followed: f64,
+}
+
+impl Bias {
+    pub const NONE: Self = Self { near_tie: 0.0, unentered: 0, followed: 1.0 };
+}
+
 /// How a visitor leaves a visit.
 #[derive(PartialEq)]
 pub enum VisitState {
@@ -157,12 +174,12 @@ impl Block {
     }
 
     /// The community that suits the vertex best, by the links whose far ends `counts` admits. If that turns on totals that
-    /// have not been read, the next read will fetch them. `unentered` is what its own total lacks of its degree.
+    /// have not been read, the next read will fetch them.
     pub fn choose(
         &mut self,
         visit: &Visit,
         share: &Share,
-        (near_tie, unentered): (f64, u64),
+        Bias { near_tie, unentered, followed }: Bias,
         counts: impl Fn(u32, Marks) -> bool,
     ) -> Option<Choice> {
         self.number_communities();
@@ -184,7 +201,8 @@ impl Block {
         }
         tally[..count].iter_mut().for_each(|it| it.1 = std::mem::take(&mut sums[it.0 as usize]) - 1);
         let total_of = |it| Some(totals.get(it)? + if it == own { unentered as i64 } else { 0 });
-        let choice = choosing::choose(share.scale, visit.degree, &tally[..count], near_tie, total_of)?;
+        let scale = Scale { resolution: share.scale.resolution * followed, ..share.scale };
+        let choice = choosing::choose(scale, visit.degree, &tally[..count], near_tie, total_of)?;
         Some(Choice { community: self.communities.keys()[choice.community as usize], ..choice })
     }
 
@@ -267,7 +285,8 @@ impl Block {
     fn begin(&mut self, share: &Share) {
         self.list_rows(share);
         // If the places become the communities, each may name one more, as its label.
-        self.places.reset(self.rows.len() * if self.fetch.total { 2 } else { 1 });
+        let most = self.rows.len() * if self.fetch.total { 2 } else { 1 };
+        self.places.reset(most.min(share.owners.shape.vertices as usize));
         self.rows.iter_mut().for_each(|id| *id = self.places.number(*id) as u32);
     }
 
@@ -368,6 +387,8 @@ pub fn visit(
 ) -> Result<()> {
     // Visits in one block see each other's moves and visits in two do not, so a second lane opens
     // only when blocks are large enough to be worth overlapping.
+    let is_whole_level =
+        matches!(at_once, AtOnce::InTurn(_)) && share.owners.shape.vertices as usize <= IN_TURN_MAX;
     let (at_once, lane_count) = match at_once {
         AtOnce::Overlapping(most) if !crew.is_in_order => {
             let most = most.clamp(1, crew.scaled(VERTICES_IN_FLIGHT));
@@ -379,8 +400,10 @@ pub fn visit(
     };
     let block_visits = (at_once / lane_count).min(VISITS_MAX);
     // Large blocks read less, but on a small level their moves collide for many sweeps.
-    let most_links =
-        (share.owners.shape.vertices as usize).clamp(crew.scaled(BLOCK_LINKS), *BLOCK_LINKS.end());
+    let most_links = match is_whole_level {
+        true => IN_TURN_LINKS_MAX,
+        false => (share.owners.shape.vertices as usize).clamp(crew.scaled(BLOCK_LINKS), *BLOCK_LINKS.end()),
+    };
     let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block { fetch, ..Block::default() }).collect();
     let mut waiting = vertices.peekable();
     let mut moves_in_flight = 0;

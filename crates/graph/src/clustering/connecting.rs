@@ -7,7 +7,7 @@ use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, AtOnce, VisitState};
+use super::block::{self, AtOnce, Bias, VisitState};
 use super::choosing::Choice;
 use super::level::{Fetch, Level};
 use super::share::Share;
@@ -119,7 +119,7 @@ fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Re
         if own_total == 0 || own_total as u64 != share.degree(vertex) {
             return VisitState::Over;
         }
-        let Some(Choice { community: to, weight, .. }) = block.choose(visit, share, (0.0, 0), |_, _| true)
+        let Some(Choice { community: to, weight, .. }) = block.choose(visit, share, Bias::NONE, |_, _| true)
         else {
             return VisitState::Waiting;
         };

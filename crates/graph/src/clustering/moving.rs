@@ -5,7 +5,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, AtOnce, Block, Visit, VisitState};
+use super::block::{self, AtOnce, Bias, Block, Visit, VisitState};
 use super::calls::Calls;
 use super::choosing::{Choice, NEAR_TIE};
 use super::level::{BLANK, Entry, Fetch, Level};
@@ -26,7 +26,8 @@ const LARGE_GRAPH_EDGES: u64 = 1 << 23;
 const SWEEPS_MAX: usize = 32;
 /// When several workers share a level, each has one in this many of its vertices in flight.
 const STEPS_PER_SWEEP: usize = 8;
-/// In a large graph fewer of those move after a level's first sweep, and each step costs several trips.
+/// After its first sweep, a level with so many vertices takes fewer steps, of several trips each. In a smaller one the moves would collide.
+const LARGE_LEVEL_VERTICES: u32 = 1 << 19;
 const LATER_STEPS_PER_SWEEP: usize = 4;
 /// In the sweeps before this one nearly every vertex moves again, and rightly.
 const FIRST_GUARDED_SWEEP: usize = 3;
@@ -36,6 +37,9 @@ const SAMPLED_ONE_IN: usize = 16;
 const SAMPLE_MIN: usize = 4096;
 /// Vertices are numbered at random, so many are shuffled in runs of this length, whose rows lie together in memory.
 const RUN_VERTICES: usize = 32;
+
+/// Where rows are shorter than this on the whole, samples of them save too little for their trips.
+const SCREENED_LINKS_MIN: usize = 16;
 
 /// The calls to a vertex seldom all favour the same community. So in a large graph it sleeps until they are this many times its lead.
 const CALLS_PER_LEAD: f64 = 2.0;
@@ -208,7 +212,12 @@ impl Mover {
         let (rows, at_once) = (blank.iter().map(|&it| (it, share.links(it))), self.at_once(share));
         block::visit(crew, level, share, rows, at_once, Fetch::LABELS_AND_TOTALS, |block, visit| {
             let degree = visit.degree;
-            let choice = block.choose(visit, share, (NEAR_TIE, degree), |end, _| end != BLANK);
+            let choice = block.choose(
+                visit,
+                share,
+                Bias { near_tie: NEAR_TIE, unentered: degree, ..Bias::NONE },
+                |end, _| end != BLANK,
+            );
             let Some(Choice { community: to, gain, .. }) = choice else { return VisitState::Waiting };
             block.commit_entry(visit, degree, to);
             self.own += Sweeps::of_visit(visit, gain, to != visit.vertex);
@@ -235,6 +244,11 @@ impl Mover {
         // Each worker takes the communities in an order of its own, or all would be in one at once.
         awake.sort_by_cached_key(|&vertex| self.memo(share, vertex).turn);
 
+        let visits_all = self.all.count == usize::from(self.start == Start::LargeGraph) && !self.are_alone();
+        if pace.is_large_graph() && visits_all && share.mean_links() >= SCREENED_LINKS_MIN {
+            self.screen(crew, level, share, &mut awake)?;
+        }
+
         let fetch = if self.are_alone() { Fetch::LABELS_AND_TOTALS } else { Fetch::LABELS };
         for turn in 0..pace.turns(share) {
             if turn > 0 {
@@ -260,6 +274,31 @@ impl Mover {
         Ok(gain < due || is_fading || self.all.count >= SWEEPS_MAX)
     }
 
+    /// Puts those of the `awake` to sleep of whose links a sample shows that they belong where they are. Nothing moves.
+    fn screen(&mut self, crew: &mut Crew, level: &Level, share: &Share, awake: &mut Vec<u32>) -> Result<()> {
+        let samples = awake.iter().filter_map(|&vertex| Some((vertex, share.sample(vertex)?)));
+        block::visit(crew, level, share, samples, AtOnce::ANY, Fetch::LABELS, |block, visit| {
+            let (links, home) = (visit.links.len(), block.label(visit));
+            let followed = links as f64 / share.links(visit.vertex).len() as f64;
+            let Some(choice) = block.choose(visit, share, Bias { followed, ..Bias::NONE }, |_, _| true)
+            else {
+                return VisitState::Waiting;
+            };
+            // Chance makes the difference of two counts err by about the root of their sum.
+            let doubt = (2.0 * choice.weight as f64 - choice.lead).sqrt();
+            self.own.links += links as u64;
+            if choice.community == home && choice.lead > doubt {
+                let lead = (choice.lead - doubt / 2.0) / followed;
+                let slack = self.as_calls(CALLS_PER_LEAD * lead);
+                *self.memo(share, visit.vertex) = Memo { slack, is_restless: false, turn: self.turn(home) };
+                self.own.visits += 1;
+            }
+            VisitState::Over
+        })?;
+        awake.retain(|&vertex| self.memo(share, vertex).slack == 0);
+        Ok(())
+    }
+
     fn are_alone(&self) -> bool {
         matches!(self.start, Start::Alone | Start::LargeGraph) && self.all.count == 0
     }
@@ -272,7 +311,10 @@ impl Mover {
     }
 
     fn at_once(&self, share: &Share) -> AtOnce {
-        let steps = match self.pace.is_large_graph() && self.all.count > 0 {
+        let steps = match self.pace.is_large_graph()
+            && share.owners.shape.vertices >= LARGE_LEVEL_VERTICES
+            && self.all.count > 0
+        {
             _ if share.owners.count == 1 => 1,
             true => LATER_STEPS_PER_SWEEP,
             false => STEPS_PER_SWEEP,
@@ -316,7 +358,8 @@ impl Mover {
         }
         if lead <= 0.0 {
             let near_tie = if self.start == Start::LargeGraph { NEAR_TIE } else { 0.0 };
-            let Some(choice) = block.choose(visit, share, (near_tie, 0), |_, _| true) else {
+            let Some(choice) = block.choose(visit, share, Bias { near_tie, ..Bias::NONE }, |_, _| true)
+            else {
                 return VisitState::Waiting;
             };
             if choice.community == from || choice.gain >= share.scale.reward(toll) {

@@ -6,7 +6,7 @@
 
 use anyhow::Result;
 
-use super::block::{self, AtOnce, VisitState};
+use super::block::{self, AtOnce, Bias, VisitState};
 use super::level::{Entry, Fetch, Level, Marks};
 use super::moving::Pace;
 use super::share::Share;
@@ -49,7 +49,7 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
                     let may_leave = rounds > 1 && other.label == neighbour && round_of(neighbour) == round;
                     other.group == community && !may_leave
                 };
-                match block.choose(visit, share, (0.0, 0), counts) {
+                match block.choose(visit, share, Bias::NONE, counts) {
                     None => return VisitState::Waiting,
                     Some(best) if best.community != vertex => {
                         block.commit_move(visit, degree, best.community)

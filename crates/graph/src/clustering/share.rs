@@ -9,6 +9,8 @@ use super::numbering::Tally;
 use super::owners::Owners;
 
 const BURST_LINKS: usize = 512;
+/// The length of a row's sample grows with the root of its own (journal/cheaper-meetings.md).
+const SAMPLE_SQUARE_PER_LINK: usize = 2;
 
 /// What modularity is reckoned with, on every level alike.
 #[derive(Clone, Copy, Debug)]
@@ -129,12 +131,26 @@ impl Share {
 
         if weighted {
             self.sum_repeats(&mut starts);
+        } else {
+            starts.windows(3).step_by(2).for_each(|row| self.draw_sample([row[0], row[1], row[2]]));
         }
         for (row, degree) in degrees.iter_mut().enumerate() {
             *degree += self.weight_of(starts[2 * row]..starts[2 * row + 2]);
         }
         self.starts.extend(&starts[1..]);
         self.degrees.extend(degrees);
+    }
+
+    /// Fills a row's [`sample`] with links from all over its halves, since those that lie together may be alike.
+    fn draw_sample(&mut self, row @ [start, middle, end]: [usize; 3]) {
+        let Some(sample) = sample(row) else { return };
+        let (leading, trailing) = (middle - sample.start, sample.end - middle);
+        for nth in 0..leading {
+            self.neighbours.swap(middle - 1 - nth, middle - 1 - nth * (middle - start) / leading);
+        }
+        for nth in 0..trailing {
+            self.neighbours.swap(middle + nth, middle + nth * (end - middle) / trailing);
+        }
     }
 
     fn sum_repeats(&mut self, starts: &mut [usize]) {
@@ -191,6 +207,12 @@ impl Share {
         self.starts[2 * self.row(vertex)]..self.starts[2 * self.row(vertex) + 2]
     }
 
+    /// A few links that stand for all of a long row. Where links have weights, no few can.
+    pub fn sample(&self, vertex: u32) -> Option<Range<usize>> {
+        let row = self.starts[2 * self.row(vertex)..].first_chunk().filter(|_| self.weights.is_empty())?;
+        sample(*row)
+    }
+
     pub fn leading_links(&self, vertex: u32) -> Range<usize> {
         self.starts[2 * self.row(vertex)]..self.starts[2 * self.row(vertex) + 1]
     }
@@ -207,6 +229,15 @@ impl Share {
     fn weight_of(&self, links: Range<usize>) -> u64 {
         if self.weights.is_empty() { links.len() as u64 } else { self.weights[links].iter().sum() }
     }
+}
+
+/// It lies around the `middle` of a row, where its halves meet.
+fn sample([start, middle, end]: [usize; 3]) -> Option<Range<usize>> {
+    let length = (SAMPLE_SQUARE_PER_LINK * (end - start)).isqrt();
+    (length > 0 && 2 * length <= end - start).then(|| {
+        let first = middle - length * (middle - start) / (end - start);
+        first..first + length
+    })
 }
 
 #[cfg(test)]
@@ -236,5 +267,23 @@ mod tests {
             let leading = (0..5).flat_map(|vertex| share.leading_links(vertex));
             assert_eq!(leading.map(|link| share.weight(link)).collect::<Vec<_>>(), [1, 5]);
         }
+    }
+
+    #[test]
+    fn a_sample_is_from_all_over_a_sorted_row_whose_links_still_lead_as_they_did() {
+        let (shape, scale) =
+            (Shape { vertices: 801, range_length: 801 }, Scale { graph_degree: 1600.0, resolution: 1.0 });
+        let piles = piles(shape, false, &Vec::from_iter((1..=800).map(|leaf| (0, leaf, 1))));
+        let share =
+            Share::assemble(Owners::new(shape, &[0].into(), 0), scale, None, |it| Ok(piles(it))).unwrap();
+        let mut by_quarter = [0; 4];
+        share
+            .neighbours(share.sample(0).unwrap())
+            .iter()
+            .for_each(|end| by_quarter[(*end as usize - 1) / 200] += 1);
+        assert_eq!((by_quarter, share.sample(1)), ([10; 4], None));
+        let mut leading = share.neighbours(share.leading_links(0)).to_vec();
+        leading.sort_unstable();
+        assert!(leading.into_iter().eq((2..=800).step_by(2)));
     }
 }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use foldhash::HashMap;
 
 use super::atlas::Atlas;
+use super::block::IN_TURN_MAX;
 use super::dealing::Packing;
 use super::ladder::Ladder;
 use super::level::{Audited, Fetch, Level, Role};
@@ -144,7 +145,9 @@ impl Step<'_, '_> {
 
     fn begin(&mut self, is_top: bool, lack: Option<String>) -> Result<Stage> {
         let (depth, share) = (self.depth(), self.memory.ladder.top());
-        let alone = if depth == 0 && !self.is_earlier_level() { share.modularity_alone() } else { 0.0 };
+        // To measure an earlier result takes a pass over the edges, and only a small graph's moves are apt to spoil it.
+        let measures = self.is_earlier_level() && !self.pace().is_large_graph();
+        let alone = if depth == 0 && !measures { share.modularity_alone() } else { 0.0 };
         let all = self.crew.gather_unless(lack, (alone, share.highest_degree()))?;
         self.memory.highest.insert(depth, all.iter().map(|it| it.1).max().unwrap_or(0));
         // A level whose moves have been undone has no blanks left.
@@ -170,7 +173,7 @@ impl Step<'_, '_> {
         if !enters {
             self.crew.barrier()?;
         }
-        if self.is_earlier_level() {
+        if measures {
             self.state.levels[0].modularity = self.measure(&level)?;
         } else if depth == 0 {
             self.state.levels[0].modularity = all.iter().map(|it| it.0).sum();
@@ -328,7 +331,14 @@ impl Step<'_, '_> {
             return Ok(self.undo(true));
         }
         self.state.summary.modularity = modularity;
-        let shape = Shape::new(vertices, edges, self.crew.size, self.crew.holders.len());
+        // A large graph's last few vertices are so heavy that their moves would collide for many sweeps. One worker is quicker.
+        let is_for_one = pace.is_large_graph()
+            && vertices as usize <= IN_TURN_MAX
+            && edges <= 2 * pace.graph_edges / self.crew.size as u64;
+        let shape = match is_for_one {
+            true => Shape { vertices, range_length: vertices },
+            false => Shape::new(vertices, edges, self.crew.size, self.crew.holders.len()),
+        };
         let below = Vec::from_iter(self.state.levels.iter().map(|outline| outline.depot));
         let depot = Packing::new(shape, true).deal(self.crew, contracted.edges, &below)?;
         self.state.levels.push(Outline { shape, edges, depot, modularity });

@@ -45,11 +45,13 @@ impl Progress {
             Stage::Output | Stage::Done(_) => ("writing", false),
         };
         let done = share_done(state, method, sweeps).filter(|_| seconds > 0.0);
+        // That of an earlier result may not have been measured.
+        let is_known = state.earlier.is_none() || !state.hierarchy.is_empty() || state.levels.len() > 1;
         Self {
             stage: stage.into(),
             level: has_level.then(|| state.levels.len() - 1),
             sweep: matches!(state.stage, Stage::Settle { .. }).then_some(sweeps + 1),
-            modularity: (seconds > 0.0).then_some(modularity),
+            modularity: (seconds > 0.0 && is_known).then_some(modularity),
             seconds_left: done.map(|done| seconds * (1.0 - done) / done),
             reported_at: Some(now()),
         }
