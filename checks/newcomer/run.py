@@ -158,7 +158,7 @@ def full_disk(machines: list[Machine]) -> None:
     for machine in machines[1:5]:
         machine.run(f"fallocate --length {shutil.disk_usage(machine.home).free - (1 << 20)} filling")
     first.run("cat /dev/zero > filling", status=1)
-    wait_until("a checkpoint fails", lambda: "can be spared" in str(first.status()["checkpoint"]["failure"]))
+    wait_until("a checkpoint fails", lambda: "has no room" in str(first.status()["checkpoint"]["failure"]))
     assert "its disk has no room" in first.run("farline status")
     assert "its disk has no room" in first.run("farline checkpoint 2>&1", status=1)
     last = first.status()["checkpoint"]["last"]

@@ -2,10 +2,9 @@
 
 use crate::damaged;
 use crate::jobs::{self, Progress, Results};
-use crate::room;
 use crate::scan::{Scanned, scan};
 use crate::schedule;
-use crate::uncounted::{self, Listing};
+use crate::uncounted;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::map::Cause;
@@ -44,8 +43,6 @@ pub struct Checkpoint {
     pub short_shards: usize,
     /// The members that have no part of it.
     pub absent: Vec<SocketAddr>,
-    /// The older checkpoints that had to go first, since a disk had no room.
-    pub removed_for_room: Vec<String>,
 }
 
 /// What a comparison of the serving replicas found.
@@ -112,20 +109,17 @@ fn take(
     if client.tables()?.is_empty() {
         return Err(Error::Invalid(NO_TABLES.into()));
     }
-    let mut removed_for_room = Vec::new();
-    let (mut saved, listing) = save(client, kind, keep, &mut removed_for_room, &mut observe).map_err(
-        |error| match removed_for_room.join(", ") {
-            names if names.is_empty() => error,
-            names => Error::Partial(format!("{error}; the older {names} had been removed to make room")),
-        },
-    )?;
+    let listing = uncounted::list(client)?;
+    listing.end_other_saves(client)?;
+    uncounted::discard(client, &listing, &mut observe)?;
+    let mut saved = scan(client, true, listing.latest(), &mut observe)?;
     let state = saved.state;
     let uncounted = confirm(client, kind, &mut saved, &mut observe).map_err(|error| {
         Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
     })?;
     crate::saved::record_checkpoint(client, state);
     // These have nothing to mark, but keep the schedule too.
-    let diskless = listing.disks.iter().filter(|(_, disk)| disk.is_none());
+    let diskless = listing.disks.iter().filter(|(_, has_data)| !**has_data);
     let news = Job::Confirm { state, copies: saved.lasting_copies(), is_scheduled: kind == Kind::Scheduled };
     jobs::tell(
         client,
@@ -157,36 +151,7 @@ fn take(
         copies,
         short_shards: saved.short_shards(|node| saved.is_staying(node)),
         absent: saved.absent(),
-        removed_for_room,
     })
-}
-
-/// Saves the present state, in the room of older checkpoints if it must. Returns what else is on the disks too.
-fn save(
-    client: &mut Client,
-    kind: Kind,
-    keep: NonZeroUsize,
-    removed: &mut Vec<String>,
-    observe: &mut dyn FnMut(Progress),
-) -> Result<(Scanned, Listing)> {
-    let mut were_short = Vec::new();
-    loop {
-        let listing = uncounted::list(client)?;
-        listing.end_other_saves(client)?;
-        uncounted::discard(client, &listing, observe)?;
-        // Only a save shows how much room it takes, and how much a quota leaves.
-        let shortfalls = match scan(client, true, listing.latest(), observe)? {
-            Ok(saved) => return Ok((saved, listing)),
-            Err(shortfalls) => shortfalls,
-        };
-        // A removal may free nothing, as where a file system keeps snapshots. A second would be as vain.
-        let is_still_short = |node| were_short.contains(&node);
-        if shortfalls.keys().copied().any(is_still_short) {
-            return Err(Error::Failed(room::describe(&shortfalls, is_still_short)));
-        }
-        room::make(client, &shortfalls, kind, keep, removed, observe)?;
-        were_short.extend(shortfalls.into_keys());
-    }
 }
 
 /// Most members that step aside are back within a second, whereas a checkpoint that begins without one is short

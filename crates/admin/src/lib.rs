@@ -34,7 +34,6 @@ mod repair;
 mod restore;
 mod resume;
 mod resumer;
-mod room;
 mod safety;
 mod salvage;
 mod saved;
@@ -105,8 +104,7 @@ pub trait Admin {
         self.checkpoint_keeping(KEEP, observe)
     }
 
-    /// The same, but it keeps the latest `keep` checkpoints, counting itself. Where a disk has no room for it, the
-    /// oldest go first, but never the newest that is confirmed.
+    /// The same, but it keeps the latest `keep` checkpoints, counting itself. The others go once it is confirmed.
     fn checkpoint_keeping(&mut self, keep: NonZeroUsize, observe: impl FnMut(Progress))
     -> Result<Checkpoint>;
 

@@ -10,7 +10,7 @@ use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Member, machines};
 use farline_protocol::model::ids::{JobId, NodeId, ShardId, TableId};
-use farline_protocol::model::job::{Digest, Job, JobResult, ScanCommand, Shortfall, StateId};
+use farline_protocol::model::job::{Digest, Job, JobResult, NO_ROOM, ScanCommand, StateId};
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -30,13 +30,9 @@ pub(crate) struct Scanned {
     pub description: ClientMetadata,
 }
 
-/// The active members that had no room to save their parts.
-pub(crate) type Shortfalls = BTreeMap<SocketAddr, Shortfall>;
-
 /// A scan that saves nothing.
 pub(crate) fn compare(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Result<Scanned> {
-    let scanned = scan(client, false, None, observe)?;
-    scanned.map_err(|_| Error::Failed("a node has tried to save a comparison".into()))
+    scan(client, false, None, observe)
 }
 
 /// Fails unless every shard has been scanned, or if replicas that were saved differ. The state ranks `after` that
@@ -46,7 +42,7 @@ pub(crate) fn scan(
     save: bool,
     after: Option<StateId>,
     observe: &mut dyn FnMut(Progress),
-) -> Result<Result<Scanned, Shortfalls>> {
+) -> Result<Scanned> {
     let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     let earliest = after.map_or(0, |state| state.unix_milliseconds.saturating_add(1));
     let unix_milliseconds = earliest.max(since_1970.as_millis() as u64);
@@ -67,26 +63,20 @@ pub(crate) fn scan(
     let whole = |results: &Results| {
         Scanned::fullest(&description, &members, results).filter(|it| it.copies(|_| true) > 0)
     };
-    let is_enough = |results: &Results| whole(results).is_some() || !shortfalls(results).is_empty();
+    let is_enough = |results: &Results| whole(results).is_some();
     let outcome = jobs::follow_jobs(client, stage, command.job, jobs, Failure::IsFatal, &is_enough, observe)
         .and_then(|results| {
-            let mut shortfalls = shortfalls(&results);
-            let is_whole = whole(&results).is_some();
-            shortfalls.retain(|&node, _| !is_whole || jobs::is_active(&client.description().map, node));
-            if !shortfalls.is_empty() {
-                return Ok(Err(shortfalls));
-            }
             let scanned =
                 whole(&results).ok_or_else(|| results.shortage("some shards were scanned by no node"))?;
             match scanned.differences().first() {
                 Some(first) if save => Err(Error::Failed(format!("the replicas are not the same: {first}"))),
-                _ => Ok(Ok(scanned)),
+                _ => Ok(scanned),
             }
         });
     // A node that misses this finishes in vain, and removes its files at the next checkpoint.
     let unused =
-        members.keys().filter(|&address| !matches!(&outcome, Ok(Ok(it)) if it.shares.contains_key(address)));
-    if let Ok(Err(_)) = outcome {
+        members.keys().filter(|&address| !matches!(&outcome, Ok(it) if it.shares.contains_key(address)));
+    if outcome.as_ref().is_err_and(|error| error.to_string().contains(NO_ROOM)) {
         // The next attempt needs their room, and would go on without a node that is still at this one.
         let orders = unused.map(|&address| (address, Job::Abandon(command.job)));
         jobs::try_jobs(client, "making room", orders, observe)?;
@@ -94,14 +84,6 @@ pub(crate) fn scan(
         abandon(client, unused.map(|&address| (address, command.job)));
     }
     outcome
-}
-
-fn shortfalls(results: &Results) -> Shortfalls {
-    let shortfall = |(node, result): &(SocketAddr, JobResult)| match result {
-        JobResult::NoRoom(_, shortfall) => Some((*node, shortfall.clone())),
-        _ => None,
-    };
-    results.finished.iter().filter_map(shortfall).collect()
 }
 
 /// Tells each node to give up that scan, and does not wait for it to.

@@ -14,9 +14,7 @@ use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Member, machines};
 use farline_protocol::model::ids::{JobId, ShardId};
-use farline_protocol::model::job::{
-    ALREADY_SCANNING, FileSystemId, Folder, Job, JobResult, Part, Present, StateId,
-};
+use farline_protocol::model::job::{ALREADY_SCANNING, Folder, Job, JobResult, Part, Present, StateId};
 use farline_protocol::timing::STANDSTILL_MAX;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -38,8 +36,8 @@ pub(crate) struct Listing {
     saving: Vec<(SocketAddr, JobId, StateId)>,
     /// The latest state that any of them knows of.
     pub present: Option<Present>,
-    /// `None` stands for a member that has no data directory.
-    pub disks: BTreeMap<SocketAddr, Option<FileSystemId>>,
+    /// Whether each has a data directory.
+    pub disks: BTreeMap<SocketAddr, bool>,
 }
 
 /// It reads no records, so it has no progress to report.
@@ -57,11 +55,11 @@ pub(crate) fn list(client: &mut Client) -> Result<Listing> {
         is_complete: listed.len() == map.members.len(),
     };
     for (address, result) in listed {
-        let JobResult::Listed { saving, folders, present, disk, .. } = result else {
+        let JobResult::Listed { saving, folders, present, has_data, .. } = result else {
             return Err(jobs::unexpected(result));
         };
         listing.present = listing.present.into_iter().chain(present).max_by_key(|it| it.state.cut);
-        listing.disks.insert(address, disk);
+        listing.disks.insert(address, has_data);
         listing.saving.extend(saving.map(|(job, state)| (address, job, state)));
         let member = *members.iter().find(|member| member.address == address).expect("only they were asked");
         listing.folders.extend(folders.into_iter().map(|folder| (member.clone(), folder)));
@@ -88,7 +86,7 @@ impl Listing {
 
     /// One of the members, if none has a data directory.
     pub fn diskless_node(&self) -> Option<SocketAddr> {
-        self.disks.keys().next().copied().filter(|_| self.disks.values().all(Option::is_none))
+        self.disks.keys().next().copied().filter(|_| !self.disks.values().any(|&has_data| has_data))
     }
 
     pub fn latest(&self) -> Option<StateId> {
@@ -217,7 +215,7 @@ fn is_spare(
 }
 
 /// On how many machines that are not draining `folders` have each of `shards` undamaged, at least.
-pub(crate) fn good_copies(
+fn good_copies(
     client: &mut Client,
     folders: &[&Held],
     shards: &[ShardId],

@@ -58,7 +58,7 @@ pub fn run(Arguments { action, saving: Saving { reporting, keep } }: Arguments) 
 }
 
 pub fn print(checkpoint: &Checkpoint, started: Instant) {
-    let Checkpoint { name, bytes, copies, short_shards, absent, removed_for_room } = checkpoint;
+    let Checkpoint { name, bytes, copies, short_shards, absent } = checkpoint;
     let cost = format!("{} in {:.1} s", ByteSize(*bytes), started.elapsed().as_secs_f64());
     if *short_shards == 0 {
         println!("checkpoint {name} is confirmed, with every shard synced on three machines: {cost}");
@@ -72,9 +72,6 @@ pub fn print(checkpoint: &Checkpoint, started: Instant) {
     }
     if !absent.is_empty() {
         println!("these members took no part: {absent:?}");
-    }
-    if !removed_for_room.is_empty() {
-        println!("a disk had no room for it, so these went first: {}", removed_for_room.join(", "));
     }
 }
 

@@ -81,7 +81,6 @@ class Checkpoint(TypedDict):
     copies: int
     short_shards: int
     absent: list[str]
-    removed_for_room: list[str]
 
 
 class Difference(TypedDict):

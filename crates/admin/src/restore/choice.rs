@@ -260,7 +260,6 @@ mod tests {
             path: state.to_string().into(),
             is_in_others: false,
             state,
-            bytes: 0,
             confirmed: true,
             is_scheduled: false,
             copies: 3,

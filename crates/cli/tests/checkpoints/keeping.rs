@@ -1,15 +1,13 @@
-//! How many checkpoints stay, and which go first where the disks are small.
+//! How many checkpoints stay, and that none goes where the disks are too small for the next.
 
 use std::process::Command;
 use std::{env, fs};
 
 use farline_admin::Admin;
-use rustix::process::Signal;
 use serde_json::json;
 
-use crate::common::{Sandbox, fail, json, run_again, signal, succeed, this_test};
+use crate::common::{Sandbox, fail, json, run_again, succeed, this_test};
 use crate::lab::{Lab, create_tables, interrupt};
-use crate::trailing::{checkpoint_without, member};
 
 /// What one node of three saves, to within a few percent.
 const CHECKPOINT_KIB: f64 = 20_400.0;
@@ -117,79 +115,6 @@ fn one_that_has_lost_a_shard_does_not_count_among_those_that_are_kept() {
     assert_disks_have(&lab, &[&third, &take(&lab, "")]);
 }
 
-fn the_oldest_goes_first(lab: &Lab) {
-    let (mut older, mut newer) = (take(lab, ""), take(lab, ""));
-    for _ in 0..3 {
-        let report = lab.under_load(|_| json(&mut lab.farline("checkpoint")));
-        assert_eq!(report["removed_for_room"], json!([older]));
-        (older, newer) = (newer, report["name"].as_str().unwrap().to_owned());
-        assert_disks_have(lab, &[&older, &newer]);
-    }
-}
-
-#[test]
-fn the_oldest_goes_first_where_there_is_room_for_two() {
-    with_room_for(2.5, false, the_oldest_goes_first);
-}
-
-#[test]
-fn the_oldest_goes_first_where_only_the_writing_shows_that_room_is_short() {
-    with_room_for(2.5, true, the_oldest_goes_first);
-}
-
-#[test]
-fn room_for_two_is_enough_after_a_command_has_ended_just_after_its_marks() {
-    with_room_for(2.5, false, |lab| {
-        take(lab, " --keep 1");
-        interrupt("tidying", |observe| lab.client().checkpoint(observe));
-        interrupt("confirming", |observe| lab.client().checkpoint(observe));
-        (0..3).for_each(|node| assert_eq!(lab.folders(node).len(), 2));
-        assert_disks_have(lab, &[&take(lab, " --keep 1")]);
-    });
-}
-
-#[test]
-fn room_for_two_is_enough_to_stop_after_a_node_has_crashed_during_a_checkpoint() {
-    with_room_for(2.5, false, |lab| {
-        let (full, mut victim) = (lab.full_checkpoint(), Some(member(lab, 2)));
-        let crash = |_| victim.take().into_iter().for_each(|it| signal(it.pid, Signal::KILL));
-        let short = lab.client().checkpoint(crash).unwrap();
-        assert_eq!(short.copies, 2);
-        let start_again = || {
-            lab.cut_power();
-            lab.up(3);
-            succeed(&mut lab.farline("restore --checkpoint newest"));
-        };
-        start_again();
-        lab.change_tables();
-        let (before, stopped) = (lab.contents(), json(&mut lab.farline("stop")));
-        assert_eq!(stopped["checkpoint"]["removed_for_room"], json!([full]));
-        assert!((0..2).all(|node| lab.folders(node).contains(&short.name)));
-        start_again();
-        assert!(lab.contents() == before);
-    });
-}
-
-#[test]
-fn room_for_two_is_enough_while_a_node_keeps_missing_checkpoints() {
-    with_room_for(2.5, true, |lab| {
-        let full = lab.full_checkpoint();
-        let removed = [(); 3].map(|()| checkpoint_without(lab, 2, "confirming").removed_for_room);
-        assert_eq!(removed, [vec![], vec![full], vec![]]);
-    });
-}
-
-#[test]
-fn room_for_two_is_enough_while_the_newest_has_a_good_copy() {
-    with_room_for(2.5, false, |lab| {
-        let (older, newer) = (lab.full_checkpoint(), take(lab, ""));
-        (0..2).for_each(|node| damage(lab, node, &newer));
-        let report = json(&mut lab.farline("checkpoint"));
-        assert_eq!(report["removed_for_room"], json!([older]));
-        assert_disks_have(lab, &[&newer, &report["name"].as_str().unwrap().to_owned()]);
-    });
-}
-
 #[test]
 fn one_with_more_copies_stays_if_room_only_seems_short() {
     with_room_for(2.5, false, |lab| {
@@ -197,8 +122,20 @@ fn one_with_more_copies_stays_if_room_only_seems_short() {
         damage(lab, 0, &newer);
         let mut client = lab.client();
         client.open_table("wide").and_then(|wide| client.drop_table(&wide)).unwrap();
-        assert_eq!(json(&mut lab.farline("checkpoint --keep 3"))["removed_for_room"], json!([]));
+        take(lab, " --keep 3");
         assert!((0..3).all(|node| lab.folders(node).contains(&full)));
+    });
+}
+
+#[test]
+fn a_stop_that_has_no_room_is_refused_until_a_checkpoint_has_been_removed() {
+    with_room_for(2.5, false, |lab| {
+        let (older, newer) = (take(lab, ""), take(lab, ""));
+        fail(&mut lab.farline("stop"), "its disk has no room");
+        assert_disks_have(lab, &[&older, &newer]);
+        lab.change_tables();
+        (0..3).for_each(|node| fs::remove_dir_all(lab.file(node, &older, "")).unwrap());
+        assert_eq!(json(&mut lab.farline("stop"))["checkpoint"]["copies"], 3);
     });
 }
 
@@ -219,7 +156,7 @@ fn nor_does_one_whose_successor_is_damaged() {
     with_room_for(2.5, false, |lab| {
         let (good, damaged) = (take(lab, ""), take(lab, ""));
         (0..3).for_each(|node| damage(lab, node, &damaged));
-        fail(&mut lab.farline("checkpoint"), "no older checkpoint can be spared");
+        fail(&mut lab.farline("checkpoint"), "its disk has no room");
         assert_disks_have(lab, &[&good, &damaged]);
     });
 }
@@ -231,7 +168,7 @@ fn nor_does_the_one_that_the_cluster_went_back_to() {
         lab.change_tables();
         let given_up = take(lab, "");
         succeed(&mut lab.farline(&format!("restore --force --checkpoint {good}")));
-        fail(&mut lab.farline("checkpoint"), "no older checkpoint can be spared");
+        fail(&mut lab.farline("checkpoint"), "its disk has no room");
         assert_disks_have(lab, &[&good, &given_up]);
     });
 }

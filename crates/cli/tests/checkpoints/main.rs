@@ -4,7 +4,6 @@ mod awaiting;
 mod choosing;
 #[path = "../common/mod.rs"]
 mod common;
-mod counted_room;
 mod drained_disks;
 mod draining;
 #[path = "../../../config/tests/etcd_server/mod.rs"]

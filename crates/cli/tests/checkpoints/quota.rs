@@ -31,12 +31,11 @@ fn a_disk_that_goes_on_refusing_does_not_cost_one_checkpoint_after_another() {
     lab.client().load(&table.unwrap(), 0, &vec![1; 6 << 20]).unwrap();
     let take = |keep: usize| lab.client().checkpoint_keeping(keep.try_into().unwrap(), |_| {}).unwrap();
     lab.with_every_member(|| [1, 9, 9, 9].map(take), |all| all.iter().all(|it| it.copies == 3));
-    // The second looks like a quota, until the first removal turns out to have made no room.
-    for (manner, left) in [("late", 4), ("thin", 3)] {
+    for manner in ["late", "thin"] {
         File::create(lab.sandbox.path(manner)).unwrap();
         let error = lab.client().checkpoint_keeping(9.try_into().unwrap(), |_| {}).unwrap_err();
         assert!(error.to_string().contains("its disk has no room"), "{error}");
-        (0..3).for_each(|node| assert!(lab.folders(node).len() >= left, "{manner}: {:?}", lab.folders(node)));
+        (0..3).for_each(|node| assert!(lab.folders(node).len() >= 4, "{manner}: {:?}", lab.folders(node)));
         fs::remove_file(lab.sandbox.path(manner)).unwrap();
     }
 }
@@ -55,7 +54,7 @@ fn a_stop_waits_for_as_long_as_another_save_makes_progress() {
 }
 
 #[test]
-fn under_a_quota_an_older_checkpoint_goes_only_if_that_makes_room() {
+fn under_a_quota_no_older_checkpoint_goes_for_one_that_does_not_fit() {
     let lab = lab_with(include_str!("quota.c"));
     let quota = lab.sandbox.path("quota");
     let allow = |mib: u64| File::create(&quota).unwrap().set_len(mib << 20).unwrap();
@@ -74,9 +73,7 @@ fn under_a_quota_an_older_checkpoint_goes_only_if_that_makes_room() {
     for (allowed, filled) in [(1, 2), (8, 12)] {
         allow(allowed);
         fill(filled);
-        fail(&mut lab.farline("checkpoint"), "no older checkpoint can be spared");
+        fail(&mut lab.farline("checkpoint"), "its disk has no room");
         assert!((0..3).all(|node| kept.iter().all(|name| lab.folders(node).contains(name))));
     }
-    fill(4);
-    assert_eq!(take(2).removed_for_room, kept[..1]);
 }

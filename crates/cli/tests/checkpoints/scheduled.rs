@@ -64,6 +64,7 @@ fn a_full_disk_fails_a_scheduled_one_and_costs_none_that_was_asked_for() {
         assert!(checkpoint_status(lab)["failure"].as_str().unwrap().contains("its disk has no room"));
         assert_eq!(listed(lab), kept);
         lab.change_tables();
+        (0..3).for_each(|node| std::fs::remove_dir_all(lab.file(node, &kept[1], "")).unwrap());
         take(lab, "");
         assert_eq!(checkpoint_status(lab)["failure"], Value::Null);
     });

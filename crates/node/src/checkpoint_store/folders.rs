@@ -2,7 +2,7 @@
 //!
 //! A folder is marked as confirmed only when every shard is synced, and the mark says on how many machines. A
 //! confirmed one is removed only when a later one is marked on as many. So a crash at any point leaves one that is
-//! good. The latest few are kept, unless their room is needed. The exception is a folder that was marked too late to count,
+//! good. The latest few are kept. The exception is a folder that was marked too late to count,
 //! or not at all. Only the other nodes' folders show whether it is needed, so the next checkpoint's client decides.
 
 use super::format::{CONFIRMED, DRAFT, MANIFEST, Manifest, RECORDS, WITHHELD};
@@ -14,13 +14,10 @@ use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
-use farline_protocol::model::job::{
-    FileSystemId, Folder, JobResult, Marked, Present, Retention, Saved, StateId,
-};
+use farline_protocol::model::job::{Folder, JobResult, Marked, Present, Retention, Saved, StateId};
 use rustix::fs::Mode;
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -199,14 +196,6 @@ impl DataDirectory {
         sequel::pass_over(&self.folder(state))
     }
 
-    /// A directory that has gone is on no disk that another could share.
-    fn disk(&self) -> FileSystemId {
-        let (path, boot) =
-            (self.place.path(), fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
-        let device = path.metadata().map(|it| it.dev()).map_err(|_| &path);
-        FileSystemId(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, device)))
-    }
-
     /// What its disk has beyond the reserve, if that says.
     pub fn free_bytes(&self) -> Option<i64> {
         crate::reserve::spare_bytes(&rustix::fs::statvfs(self.place.path()).ok()?)
@@ -236,10 +225,6 @@ fn time_of(state: StateId, folder: &Path) -> u64 {
     let written = fs::metadata(folder.join(MANIFEST)).and_then(|it| it.modified()).ok();
     let written = written.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).map(|it| it.as_millis() as u64);
     written.filter(|it| it + FILE_TIME_GRAIN_MS < state.unix_milliseconds).unwrap_or(state.unix_milliseconds)
-}
-
-fn bytes_of(folder: &Path) -> u64 {
-    [RECORDS, MANIFEST].iter().flat_map(|name| fs::metadata(folder.join(name))).map(|file| file.len()).sum()
 }
 
 /// In doubt it has, since only what lacks a file is removed lightly.
@@ -349,7 +334,7 @@ pub fn list(
     saving: Option<(JobId, StateId)>,
     present: Option<Present>,
 ) -> Result<JobResult> {
-    let disk = own.map(DataDirectory::disk);
+    let has_data = own.is_some();
     let others = directories_among(others)?;
     let own = directories_among(own.map(|own| own.place.path()))?;
     let directories: BTreeSet<_> =
@@ -372,7 +357,6 @@ pub fn list(
             }
             let Mark { copies, is_scheduled, uncounted, earlier_origins, .. } = Mark::read(&path);
             found.push(Folder {
-                bytes: bytes_of(&path),
                 unix_milliseconds: time_of(state, &path),
                 sequel: sequel::read(&path),
                 confirmed: is_confirmed(&path),
@@ -389,5 +373,5 @@ pub fn list(
         }
     }
     let level_off = others.iter().find(|it| is_a_level_off(it)).cloned();
-    Ok(JobResult::Listed { level_off, saving, folders: found, directories: others, present, disk })
+    Ok(JobResult::Listed { level_off, saving, folders: found, directories: others, present, has_data })
 }

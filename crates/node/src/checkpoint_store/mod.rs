@@ -163,19 +163,11 @@ impl CheckpointStore {
         self.start(command.job, move |tracker| {
             let mut scan = scan.map_err(anyhow::Error::msg)?;
             let saved_bytes = if command.save {
-                let saved = save::save(&mut scan, &*required(data)?, tracker).inspect_err(|error| {
+                save::save(&mut scan, &*required(data)?, tracker).inspect_err(|error| {
                     if error.is::<std::io::Error>() {
                         schedule.timetable().failure = Some(format!("{error:#}"));
                     }
-                })?;
-                match saved {
-                    Ok(bytes) => bytes,
-                    Err(shortfall) => {
-                        tracing::warn!(shortfall.reason, "a checkpoint does not fit");
-                        schedule.timetable().failure = Some(shortfall.reason.clone());
-                        return Ok(JobResult::NoRoom(scan.state, shortfall));
-                    }
-                }
+                })?
             } else {
                 while save::step(&mut scan, tracker, |_| {})? {}
                 0
@@ -233,9 +225,7 @@ impl CheckpointStore {
                     Job::Supersede { state, copies, uncounted, retention } => {
                         required(data)?.supersede(state, copies, &uncounted, &retention)?
                     }
-                    Job::Discard(state) | Job::Retire { state, .. } => {
-                        required(data)?.discard_even_if_confirmed(state)?
-                    }
+                    Job::Discard(state) => required(data)?.discard_even_if_confirmed(state)?,
                     Job::NoteFailure(reason) => schedule.timetable().failure = Some(reason),
                     Job::Withhold(state) => required(data)?.withhold(state)?,
                     Job::List { others, described } => {
@@ -304,9 +294,7 @@ impl CheckpointStore {
 fn abandon(walker: &Tracker, data: Option<Arc<DataDirectory>>) -> Result<()> {
     walker.abandoned.store(true, Relaxed);
     match (walker.result.wait(), data) {
-        (Ok(JobResult::Scanned { state, .. } | JobResult::NoRoom(state, _)), Some(data)) => {
-            data.discard(*state)
-        }
+        (Ok(JobResult::Scanned { state, .. }), Some(data)) => data.discard(*state),
         _ => Ok(()),
     }
 }

@@ -7,7 +7,7 @@ use super::pace::Pace;
 use anyhow::{Context, Result};
 use farline::owner_of;
 use farline_protocol::model::damaged;
-use farline_protocol::model::job::{Contents, Shortfall};
+use farline_protocol::model::job::{Contents, NO_ROOM};
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::node::{Scan, Visited};
 use rustix::fs::{Advice, fadvise};
@@ -32,12 +32,14 @@ pub fn step(scan: &mut Scan, tracker: &Tracker, visit: impl FnMut(Visited<'_>)) 
     Ok(more)
 }
 
-/// Returns how much it wrote, once that is synced, or else by how much it did not fit. After any other failure it leaves
-/// nothing.
-pub fn save(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<Result<u64, Shortfall>> {
+/// Returns how much it wrote, once that is synced. After a failure it leaves nothing.
+pub fn save(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<u64> {
     let state = scan.state;
     fill(scan, data, tracker)
         .with_context(|| format!("cannot save {}", data.folder(state).display()))
+        .map_err(|error| {
+            if error.downcast_ref().is_some_and(is_lack_of_room) { error.context(NO_ROOM) } else { error }
+        })
         // If this fails too, the next checkpoint tries again.
         .inspect_err(|_| _ = data.discard(state))
 }
@@ -46,94 +48,50 @@ fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
-/// Once there is no room, it only counts. That tells whether the removal of older checkpoints would help.
 struct Writer<'a> {
     data: &'a DataDirectory,
-    records: Option<File>,
+    records: File,
     manifest: Manifest,
-    counted_bytes: u64,
+    written_bytes: u64,
     synced_bytes: u64,
-    /// With whether the system refused though the disk had room.
-    lack: Option<(anyhow::Error, bool)>,
 }
 
 impl Writer<'_> {
-    fn while_there_is_room(&mut self, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        match self.lack.is_none().then(|| write(self)) {
-            Some(Err(error)) if error.downcast_ref().is_some_and(is_lack_of_room) => {
-                let is_the_systems = error.downcast_ref().and_then(io::Error::raw_os_error).is_some();
-                let is_unforeseen = is_the_systems && self.data.free_bytes().is_none_or(|free| free > 0);
-                self.lack = Some((error, is_unforeseen));
-                Ok(())
-            }
-            other => other.unwrap_or(Ok(())),
-        }
-    }
-
-    fn create(&self, name: &str) -> io::Result<File> {
-        folders::private().create_new(true).open(self.data.folder(self.manifest.state).join(name))
-    }
-
-    fn records(&self) -> &File {
-        self.records.as_ref().expect("it is made before anything is written")
-    }
-
     /// Writes and empties the block that was being filled for the table and shard at `index`.
     fn write(&mut self, index: usize, block: &mut Vec<u8>) -> Result<()> {
         let shards = &self.manifest.contents.shards;
         let (table, shard) = (index / shards.len(), shards[index % shards.len()]);
         let (bytes, hash) = (block.len() as u32, blake3::hash(block).into());
         self.manifest.blocks.push(Block { table, shard, bytes, hash });
-        self.counted_bytes += u64::from(bytes);
-        self.while_there_is_room(|writer| Ok(writer.append(block)?))?;
+        if self.data.free_bytes().is_some_and(|free| free < bytes.into()) {
+            let reason = "No space left on device, but for a reserve that checkpoints leave to others";
+            return Err(io::Error::new(ErrorKind::StorageFull, reason).into());
+        }
+        self.records.write_all(block)?;
+        self.written_bytes += u64::from(bytes);
+        if self.written_bytes - self.synced_bytes >= UNSYNCED_BYTES_MAX {
+            self.sync()?;
+        }
         block.clear();
         Ok(())
     }
 
-    fn append(&mut self, block: &[u8]) -> io::Result<()> {
-        let written = if self.data.free_bytes().is_some_and(|free| free < block.len() as i64) {
-            let reason = "No space left on device, but for a reserve that checkpoints leave to others";
-            Err(io::Error::new(ErrorKind::StorageFull, reason))
-        } else {
-            self.records().write_all(block)
-        };
-        if written.is_err() || self.counted_bytes - self.synced_bytes >= UNSYNCED_BYTES_MAX {
-            self.sync()?;
-        }
-        written
-    }
-
     fn sync(&mut self) -> io::Result<()> {
-        self.records().sync_data()?;
+        self.records.sync_data()?;
         // From the start, since a page that straddles the range would be kept.
-        fadvise(self.records(), 0, None, Advice::DontNeed)?;
-        self.synced_bytes = self.records().metadata()?.len();
+        fadvise(&self.records, 0, None, Advice::DontNeed)?;
+        self.synced_bytes = self.written_bytes;
         Ok(())
     }
 
-    fn finish(mut self) -> Result<Result<u64, Shortfall>> {
+    fn finish(mut self) -> Result<u64> {
         let (manifest, folder) = (self.manifest.encode(), self.data.folder(self.manifest.state));
-        self.while_there_is_room(|writer| {
-            writer.sync()?;
-            let mut file = writer.create(MANIFEST)?;
-            file.write_all(&manifest)?;
-            file.sync_all()?;
-            Ok(folders::sync(&folder)?)
-        })?;
-        let bytes = self.counted_bytes + manifest.len() as u64;
-        let Some((error, is_unforeseen)) = self.lack else { return Ok(Ok(bytes)) };
-        // A folder without one is known to be unfinished.
-        let _ = std::fs::remove_file(folder.join(MANIFEST));
-        let mib = bytes.div_ceil(1 << 20);
-        Ok(Err(Shortfall {
-            reason: format!(
-                "its disk has no room: cannot save {}: it takes {mib} MiB: {error:#}",
-                folder.display()
-            ),
-            accepted_bytes: self.synced_bytes,
-            unwritten_bytes: bytes.saturating_sub(self.synced_bytes),
-            free_bytes: self.data.free_bytes().filter(|_| !is_unforeseen),
-        }))
+        self.sync()?;
+        let mut file = folders::private().create_new(true).open(folder.join(MANIFEST))?;
+        file.write_all(&manifest)?;
+        file.sync_all()?;
+        folders::sync(&folder)?;
+        Ok(self.written_bytes + manifest.len() as u64)
     }
 }
 
@@ -150,7 +108,7 @@ fn saved_tables(scan: &Scan) -> Vec<TableSpec> {
     tables
 }
 
-fn fill(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<Result<u64, Shortfall>> {
+fn fill(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<u64> {
     let contents = Contents {
         tables: saved_tables(scan),
         shard_count: scan.tables.first().map_or(1, |entry| 1 << entry.shape.shard_bits),
@@ -159,12 +117,8 @@ fn fill(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<Resu
     let record_bytes: Vec<usize> = scan.tables.iter().map(|entry| entry.shape.record_bytes.into()).collect();
     let manifest =
         Manifest { state: scan.state, restored_from: scan.restored_from, contents, blocks: Vec::new() };
-    let mut writer = Writer { data, records: None, manifest, counted_bytes: 0, synced_bytes: 0, lack: None };
-    writer.while_there_is_room(|writer| {
-        data.begin(scan.state)?;
-        writer.records = Some(writer.create(RECORDS)?);
-        Ok(())
-    })?;
+    let records = folders::private().create_new(true).open(data.begin(scan.state)?.join(RECORDS))?;
+    let mut writer = Writer { data, records, manifest, written_bytes: 0, synced_bytes: 0 };
 
     let (shard_count, mut filling) = (scan.shards.len(), vec![Vec::new(); scan.digests.len()]);
     let small_bytes = (FILLING_BYTES_MAX / filling.len().max(1)).min(BLOCK_BYTES_MAX);

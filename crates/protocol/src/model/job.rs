@@ -28,6 +28,8 @@ pub const RECORDS_ARE_DUE: &str = "the cluster's tables have yet to come back fr
 pub const DISCARDED: &str = "a restore has discarded the state that was being saved";
 /// Why there is nothing to save. A checkpoint of nothing would pass for the newest at the next restore.
 pub const NO_TABLES: &str = "the cluster has no tables to save";
+/// Why a checkpoint fails, in the beginning of a sentence.
+pub const NO_ROOM: &str = "its disk has no room";
 /// Why a node saves nothing.
 pub const NO_DATA_DIRECTORY: &str = "it has no data directory; start it with --data";
 /// Why a node that is at a limit of its process or its machine does no job, though it serves on.
@@ -215,24 +217,6 @@ pub struct Retention {
     pub lineage: Vec<(StateId, StateId)>,
 }
 
-/// Names the file system that a node saves to. It is the same for the nodes of one machine that share one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileSystemId(pub u64);
-
-/// By how much a node's part of a checkpoint did not fit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shortfall {
-    /// In an operator's words.
-    pub reason: String,
-    /// What is known to have been stored. Some disks accept any write, and refuse only the sync.
-    pub accepted_bytes: u64,
-    /// The rest.
-    pub unwritten_bytes: u64,
-    /// What checkpoints could still take of the disk then, which is below zero if others have used the reserve. It is
-    /// `None` if the system refused though the disk had room, as it does under a quota.
-    pub free_bytes: Option<i64>,
-}
-
 /// How a node stands with its checkpoints.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Saving {
@@ -338,13 +322,6 @@ pub enum Job {
         /// Which stay.
         retention: Retention,
     },
-    /// Remove a checkpoint to make room, unless a restore has taken the place of the present state.
-    Retire {
-        /// The checkpoint.
-        state: StateId,
-        /// The state that is to be saved in its room.
-        present: StateId,
-    },
     /// Remove this node's folder of a checkpoint, marked or not. It is not among the checkpoint's copies.
     Discard(StateId),
     /// Never mark this checkpoint, unless that has been done. If no node has, its folders can then go.
@@ -383,14 +360,13 @@ pub enum Job {
 impl Job {
     /// Whether it may remove files that a restore is reading, or needs when it is run again.
     pub(crate) fn removes_checkpoints(&self) -> bool {
-        matches!(self, Job::Supersede { .. } | Job::Retire { .. } | Job::Discard(_))
+        matches!(self, Job::Supersede { .. } | Job::Discard(_))
     }
 
     /// The checkpoint that it would put in the place of the earlier ones.
     pub(crate) fn promotes(&self) -> Option<StateId> {
         match *self {
             Job::Confirm { state, .. } | Job::Supersede { state, .. } => Some(state),
-            Job::Retire { present, .. } => Some(present),
             _ => None,
         }
     }
@@ -435,9 +411,6 @@ pub enum JobResult {
         /// How much went to disk.
         saved_bytes: u64,
     },
-    /// A scan of this state found no room to save it. What it has written stays until it is abandoned, so that other nodes
-    /// on the same disk or quota learn how much they lack together.
-    NoRoom(StateId, Shortfall),
     /// See [`Job::List`].
     Listed {
         /// The scan that the node is saving, and its state, which may have no folder yet.
@@ -450,8 +423,8 @@ pub enum JobResult {
         level_off: Option<PathBuf>,
         /// The last state that the node knows of, dated at the end of time.
         present: Option<Present>,
-        /// That of its own data directory, if it has been given one.
-        disk: Option<FileSystemId>,
+        /// Whether it has a data directory.
+        has_data: bool,
     },
     /// See [`Job::Check`]: the shards that are damaged, and how.
     Checked(Vec<(ShardId, String)>),
@@ -485,8 +458,6 @@ pub struct Folder {
     pub state: StateId,
     /// When it was taken: as its name says, unless the files were written before that.
     pub unix_milliseconds: u64,
-    /// What its records and its manifest take.
-    pub bytes: u64,
     /// Whether it has the mark that every shard had been synced.
     pub confirmed: bool,
     /// Whether the mark says that nobody asked for the checkpoint.
