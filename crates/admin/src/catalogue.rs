@@ -1,7 +1,7 @@
 //! Lists the confirmed checkpoints on the nodes' disks, whether or not the cluster serves.
 
-use crate::jobs;
-use crate::restore::{census, read_configuration};
+use crate::restore::{members, read_configuration};
+use crate::{jobs, recover};
 use farline::rpc::Rpc;
 use farline::{Client, Result};
 use farline_protocol::map::COPIES;
@@ -38,7 +38,7 @@ pub struct Listed {
 
 /// Asks the nodes for their checkpoints, and for those in the directories `from` that are on their machines.
 pub fn checkpoints(cluster: &str, from: &[PathBuf]) -> Result<Catalogue> {
-    let mut client = census::open(cluster)?;
+    let mut client = members::open(cluster)?;
     let (_, configuration) = match read_configuration(&mut client.config_store()) {
         Err(_) if client.tables().is_ok() => {
             let members = client.description().map.members.iter().map(|member| member.address).collect();
@@ -48,9 +48,8 @@ pub fn checkpoints(cluster: &str, from: &[PathBuf]) -> Result<Catalogue> {
     };
     let founders = configuration.founders.iter().map(|founder| founder.address);
     let mut nodes = BTreeSet::from_iter(founders.chain(configuration.addresses()));
-    if let Some(map) = configuration.map() {
-        nodes.extend(census::outsiders(&mut client, map)?);
-    }
+    // After a power cut they may have other addresses.
+    nodes.extend(recover::settled_prospect(cluster).into_iter().flat_map(|it| it.nodes));
     ask(&mut client, nodes, from)
 }
 

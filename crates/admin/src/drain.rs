@@ -1,6 +1,6 @@
 //! Asks a node to drain, and finds out whether it does.
 
-use crate::restore::census::probe;
+use crate::restore::members::probe;
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::map::{Map, Member};

@@ -1,7 +1,7 @@
 //! Asks how a cluster stands with coming back from its redo logs, and gives the order if it waits for one.
 
 use crate::restore::read_configuration;
-use crate::resume;
+use crate::{logs, resume, surveyed};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_config::ClusterName;
@@ -63,34 +63,27 @@ fn ask(client: &mut Client, stored: &Configuration, order: Option<&Order>) -> Op
         .max_by_key(|it| (it.phase == Phase::Recovering, it.phase == Phase::Reading, it.refusal.is_some()))
 }
 
-/// How the cluster stands, if its nodes keep redo logs and have found that it cannot go on from their memory.
-pub fn prospect(cluster: &str) -> Option<Prospect> {
+/// How the cluster stands, if its nodes have found that it cannot go on from their memory.
+pub(crate) fn any_prospect(cluster: &str) -> Option<Prospect> {
     ask(&mut rpc::open_without_map(cluster).ok()?, &stored(cluster).ok()?, None)
-        .filter(|it| !it.is_without_logs)
 }
 
-/// The same, once the nodes have read their disks. Those may turn out to have no logs.
+/// The same, if they keep redo logs.
+pub fn prospect(cluster: &str) -> Option<Prospect> {
+    any_prospect(cluster).filter(|it| !it.is_without_logs)
+}
+
+/// As [`any_prospect`], once the nodes have found each other and read their disks.
 pub(crate) fn settled_prospect(cluster: &str) -> Option<Prospect> {
     let started = Instant::now();
     loop {
-        match prospect(cluster) {
+        match any_prospect(cluster) {
             Some(it) if it.phase == Phase::Reading && started.elapsed() < PATIENCE => {
                 std::thread::sleep(ASKING_INTERVAL)
             }
             other => return other,
         }
     }
-}
-
-/// Fails if the cluster may yet come back from its redo logs, which a new cluster would delete.
-pub(crate) fn require_no_prospect(cluster: &str) -> Result<()> {
-    settled_prospect(cluster).map_or(Ok(()), |it| {
-        Err(Error::Invalid(format!(
-            "the nodes' redo logs may have later updates than any checkpoint, so nothing was restored ({}); \
-             `farline status` says how the cluster comes back from them, and only a forced restore gives them up",
-            it.reason
-        )))
-    })
 }
 
 /// Waits while the cluster is coming back from its redo logs. Returns its tables, if it has come of those and has any.
@@ -110,7 +103,8 @@ pub fn await_comeback(cluster: &str) -> Option<Vec<String>> {
     let mut client =
         Client::connect_with(cluster, Options { timeout: PATIENCE, ..Options::default() }).ok()?;
     let tables = Vec::from_iter(client.tables().ok()?.iter().map(|table| table.name().to_owned()));
-    (!tables.is_empty() && !resume::is_due(&mut client).ok()?).then_some(tables)
+    (!tables.is_empty() && logs::durability(&mut client).is_some() && !resume::is_due(&mut client).ok()?)
+        .then_some(tables)
 }
 
 /// Takes the whole cluster back to the last state that its disks have, and waits until it serves. The members that still
@@ -141,6 +135,9 @@ pub(crate) fn carry_out(
             let (nodes, tables) = (client.description().map.members.len(), client.description().tables.len());
             return Ok(Recovered { nodes, tables, lost });
         }
+        if surveyed::forerunner(&stored) != surveyed::forerunner(first) {
+            return Err(Error::Failed(surveyed::ANOTHER_CLUSTER.into()));
+        }
         // The members may yet have set some of their number aside.
         order.outage = stored.outage();
         match ask(&mut client, &stored, Some(&order)) {
@@ -157,8 +154,7 @@ pub(crate) fn carry_out(
             }
             None if heard_at.elapsed() > PATIENCE => {
                 return Err(Error::Failed(
-                    "nothing was done, since no node with a redo log has found the cluster unable to go on"
-                        .into(),
+                    "nothing was done, since no node has found the cluster unable to go on".into(),
                 ));
             }
             None => {}

@@ -103,7 +103,7 @@ fn resume(
     mut observe: impl FnMut(&str),
 ) -> Result<Restored> {
     let mut client = Client::connect(&cluster.to_string())?;
-    let others = restore::census::await_newcomers(&mut client, true)?;
+    let others = restore::members::await_newcomers(&mut client, true)?;
     let mut last_stage = "";
     let mut log = |progress: Progress| {
         if std::mem::replace(&mut last_stage, progress.stage) != progress.stage {

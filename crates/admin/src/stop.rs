@@ -2,7 +2,7 @@
 
 use crate::checkpoint::{self, Checkpoint, Kind};
 use crate::jobs::{self, Progress};
-use crate::restore::{bootstrap, census, endings};
+use crate::restore::{bootstrap, endings, members};
 use crate::surveyed::{self, Surveyed};
 use crate::uncounted::Listing;
 use crate::{logs, resume, salvage, saved, schedule, status, uncounted};
@@ -257,7 +257,7 @@ fn bequest(description: &ClientMetadata, ended: &[Member], checkpoint: Option<&C
     let tables = Vec::from_iter(description.tables.iter().map(|it| it.spec.clone()));
     // The machines that it has lost may be among the next founders.
     let usual = Map::usual_shards(map.members.len().max(map.most_machines));
-    let lacks_room = || ended.is_empty() || bootstrap::plan_with(usual, map.epoch, ended, &tables).is_err();
+    let lacks_room = || ended.is_empty() || bootstrap::require_room(usual, ended, &tables).is_err();
     let shards = Some(map.shards.len() as u16).filter(|&own| own < usual && lacks_room());
     Bequest { checkpoint: checkpoint.map(|it| it.name.clone()), nodes, shards, is_in_log: false }
 }
@@ -267,7 +267,7 @@ fn answering_nodes(client: &mut Client) -> Result<Vec<SocketAddr>> {
     client.tables()?;
     let map = client.description().map.clone();
     let mut nodes = Vec::new();
-    let probes = map.members.iter().map(|member| (member.address, census::probe((map.cluster, map.epoch))));
+    let probes = map.members.iter().map(|member| (member.address, members::probe((map.cluster, map.epoch))));
     for response in client.ask_each_within(SILENCE_LIMIT, probes) {
         if let Ok(Response::Status(status)) = response {
             nodes.push(status.member.address);
@@ -342,10 +342,12 @@ fn clear_map(client: &Client, last: &Map, will: impl Fn(&Configuration) -> Will)
     // The nodes may have set one another aside as they ended. But without cuts, only those that were reached know of the stop.
     let surveyed = if last.makes_cuts() { Surveyed::History(last) } else { Surveyed::Map(last) };
     let mut store = client.config_store();
-    let clearing = bootstrap::clear(&mut store, surveyed, &mut false, |before, next| {
-        *next = before.left_by(will(&before));
+    let cleared = surveyed.amend(&mut store, &mut false, |stored| {
+        *stored = stored.left_by(will(stored));
         Ok(())
     });
+    let has_changed = || Error::Failed("the map has just changed, so nothing was done".into());
+    let clearing = cleared.and_then(|it| it.map(drop).ok_or_else(has_changed));
     // Others carry out the will if the command takes long.
     let is_done = |(_, it): (_, Configuration)| {
         it.stopped.is_some() && it.map().is_none() && surveyed::forerunner(&it) == Some(last.cluster)

@@ -50,9 +50,7 @@ pub fn explain(
     if !silent.is_empty() {
         lines.push(format!("nothing answers at {silent:?}: if those nodes are only paused or cut off, bring them back, or else start them"));
     }
-    // The nodes may have been told to wait for more than the cluster had left.
-    let options =
-        format!(" --nodes {}{} --confirm-ended", count.max(3), if count == all { "" } else { " --force" });
+    let options = format!("{} --confirm-ended", if count == all { "" } else { " --force" });
     let salvage = format!("farline salvage --cluster {}", quoted(cluster));
     let once_mounted = |name| {
         let command = format!("farline restore --cluster {} --checkpoint {name}{options}", quoted(cluster));

@@ -1,15 +1,14 @@
 //! Restoring a checkpoint.
 //!
-//! `census` finds out whether the cluster serves, and who may still hold records if it does not. `sources` finds a
-//! good copy of every shard. Only then is anything given up: by `bootstrap` if the cluster has to begin anew, or else
-//! in one cut that replaces all tables with empty ones. The nodes load their files into those, which have passing
+//! `sources` finds a good copy of every shard. Only then is anything given up: by `outage` if the cluster cannot serve, or
+//! else in one cut that replaces all tables with empty ones. The nodes load their files into those, which have passing
 //! names, and take their real ones in another cut.
 
 pub(crate) mod bootstrap;
-pub(crate) mod census;
 mod choice;
 mod empty;
 pub(crate) mod endings;
+pub(crate) mod members;
 mod outage;
 mod reservation;
 pub(crate) mod sources;
@@ -20,17 +19,14 @@ pub use choice::NEWEST;
 pub use empty::begin_empty;
 
 use crate::jobs::{self, Progress};
-use crate::surveyed::{self, Surveyed};
-use crate::{damaged, logs, recover, saved, schedule};
-use census::Finding;
+use crate::{damaged, logs, saved, schedule, surveyed};
 use choice::Known;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::{ClusterName, ConfigStore};
-use farline_protocol::map::{COPIES, Member};
+use farline_protocol::map::COPIES;
 use farline_protocol::model::job::{Job, Part, RESERVATION_LEASE, RestoreCommand, StateId};
 use farline_protocol::model::table::TableSpec;
-use farline_protocol::timing::POLL_INTERVAL;
 use farline_protocol::wire::message::{ClientMetadata, Command};
 use reservation::Reservation;
 use serde::Serialize;
@@ -136,7 +132,7 @@ pub(crate) fn replace_tables(
         let (sources, reserved) = loop {
             let state = checked.as_ref().map(|sources| sources.state);
             if state.is_some() {
-                census::await_replicas(client)?;
+                members::await_replicas(client)?;
             }
             let members = client.description().map.members.iter().map(|member| member.address);
             let nodes = Vec::from_iter(BTreeSet::from_iter(members.chain(others.iter().copied())));
@@ -238,122 +234,52 @@ fn serving_cluster(
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Target> {
-    let least_nodes = restore.nodes.unwrap_or(COPIES);
-    if least_nodes < COPIES {
-        return Err(Error::Invalid(format!(
-            "a cluster needs {COPIES} nodes to hold an update, not {least_nodes}"
-        )));
+    if let Some(nodes) = restore.nodes.filter(|&it| it < COPIES) {
+        return Err(Error::Invalid(format!("a cluster needs {COPIES} nodes to hold an update, not {nodes}")));
     }
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
-    let (mut config_store, mut checked, mut others) = (name.config_store(), None, Vec::new());
+    let (mut config_store, started) = (name.config_store(), Instant::now());
     let connect = |is_new, checked, mut others: Vec<_>| {
         let mut client = Client::connect(cluster)?;
-        others.extend(census::await_newcomers(&mut client, is_new)?);
+        others.extend(members::await_newcomers(&mut client, is_new)?);
         Ok(Target { client, is_new, checked, others })
     };
-    let addresses = |nodes: &[Member]| nodes.iter().map(|node| node.address).collect::<Vec<_>>();
-    let mut enough = restore.nodes;
-    let (wanted, (_, stored)) =
+    let (wanted, (_, first)) =
         (restore.wanted(&mut config_store, None)?, read_configuration(&mut config_store)?);
-    let prospect = restore.force.then(|| recover::settled_prospect(cluster)).flatten();
-    if let Some(prospect) = prospect.filter(|it| it.phase == recover::Phase::Waiting) {
-        let wanted = needs_checkpoint.then_some(wanted);
-        let checked =
-            outage::begin_anew(cluster, (&stored, &prospect), restore, wanted, has_changed, observe)?;
-        return connect(true, checked, prospect.nodes);
+    let mut outage = outage::find(&name, restore)?;
+    while let Some(found) = outage {
+        if surveyed::forerunner(&found.stored) != surveyed::forerunner(&first) {
+            return Err(Error::Failed(surveyed::ANOTHER_CLUSTER.into()));
+        }
+        match found.begin_anew(&name, restore, needs_checkpoint.then_some(wanted), observe) {
+            Ok(checked) => {
+                *has_changed = true;
+                observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
+                return connect(true, checked, found.prospect.nodes);
+            }
+            // After a power cut, the nodes that have the checkpoint may still be starting.
+            Err(error @ Error::Failed(_)) if started.elapsed() < bootstrap::BOOTSTRAP_TIMEOUT => {
+                outage = outage::find_further(&name, restore, &found)?;
+                outage.as_ref().ok_or(error)?;
+            }
+            Err(error) => return Err(error),
+        }
     }
-    let forerunner = stored.map().map(|map| map.cluster).or(surveyed::forerunner(&stored));
-    let spare_logs = || if restore.force { Ok(()) } else { recover::require_no_prospect(cluster) };
-    if let Some(map) = stored.map() {
-        let mut client = census::open(cluster)?;
-        let (started, mut outsiders) = (Instant::now(), Vec::new());
-        let mut first_failure = None;
-        let (mut founders, has_survivors) = loop {
-            let Finding::Stalled { holders, unstoppable, succeeded, answering, reason } =
-                census::take(&mut client, &name, map, restore, outsiders)?
-            else {
-                return connect(false, None, others);
-            };
-            spare_logs()?;
-            let has_survivors = !holders.is_empty();
-            require_ended(&holders, &succeeded, restore, &reason)?;
-            if has_survivors && answering.len() < least_nodes {
-                let count = answering.len();
-                return Err(Error::Failed(format!(
-                    "only {count} nodes answer, and the new cluster needs {least_nodes}, so nothing was given up"
-                )));
-            }
-            let find =
-                || sources::find(&mut client, &addresses(&answering), wanted, &restore.from, None, observe);
-            match needs_checkpoint.then(find).transpose() {
-                Ok(_) if !unstoppable.is_empty() && !restore.confirm_ended => {
-                    return Err(Error::Invalid(format!(
-                        "{unstoppable:?} hold every replica of the witnesses' shard, so they may go on serving the old records if they \
-                         are only cut off or paused: make sure that they have ended, and say so (--confirm-ended)"
-                    )));
-                }
-                Ok(sources) => {
-                    checked = sources;
-                    break (answering, has_survivors);
-                }
-                // After a power cut, the nodes that have the checkpoint may still be starting, or be at other addresses.
-                Err(Error::Failed(_))
-                    if !has_survivors
-                        && (first_failure.get_or_insert_with(Instant::now).elapsed() < census::QUIET
-                            || (succeeded.len() < map.members.len()
-                                && started.elapsed() < bootstrap::BOOTSTRAP_TIMEOUT)) =>
-                {
-                    std::thread::sleep(POLL_INTERVAL);
-                    outsiders = bootstrap::call_the_roll(&mut config_store, map)?;
-                }
-                Err(error) => return Err(error),
-            }
-        };
-        others = addresses(&founders);
-        founders.retain(|node| !node.draining);
-        // The survivors must not be emptied for a cluster that never forms.
-        enough = if has_survivors { Some(founders.len()) } else { enough.map(|it| it.max(founders.len())) };
-        let plan = |epoch| {
-            let planned = checked.as_ref().map(|it| bootstrap::plan(map, epoch, &founders, &it.tables));
-            // Nor for one that has no room. After a power cut, more nodes may come.
-            planned.transpose().or_else(|error| if has_survivors { Err(error) } else { Ok(None) })
-        };
-        // More nodes may have started while the checkpoint was being read.
-        spare_logs()?;
-        bootstrap::clear(&mut config_store, Surveyed::Map(map), has_changed, |before, next| {
-            (next.founding, next.is_for_restore) = (plan(before.proposed.next())?, true);
-            Ok(())
-        })?;
-    } else {
-        // With no map to give up, the nodes that have logs would not found another cluster.
-        recover::require_no_prospect(cluster)?;
+    if first.map().is_some() {
+        // A cluster that has come back meanwhile is not the one that the command was meant to give up.
+        let now = read_configuration(&mut config_store)?.1;
+        return connect(surveyed::forerunner(&now) != surveyed::forerunner(&first), None, Vec::new());
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
-    bootstrap::await_founders(&mut config_store, forerunner, enough, true, has_changed)?;
-    connect(true, checked, others)
-}
-
-/// Fails if the `holders` of a cluster that is stalled for this `reason` may not be given up.
-fn require_ended(
-    holders: &[SocketAddr],
-    succeeded: &[SocketAddr],
-    restore: &Restore,
-    reason: &str,
-) -> Result<()> {
-    let lacks_only_a_word = !restore.confirm_ended && holders.iter().all(|it| succeeded.contains(it));
-    if !holders.is_empty() && !restore.force && lacks_only_a_word {
-        return Err(Error::Invalid(format!(
-            "the nodes {holders:?} may still hold records: new ones answer at their addresses, as after a \
-                     reboot, but another machine could have those addresses too; make sure that the old ones have \
-                     ended, and say so (--confirm-ended)"
-        )));
+    let has_come_back = read_configuration(&mut config_store)?.1.map().is_some_and(|map| map.has_come_back());
+    if !has_come_back {
+        bootstrap::await_founders(
+            &mut config_store,
+            surveyed::forerunner(&first),
+            restore.nodes,
+            true,
+            has_changed,
+        )?;
     }
-    if !holders.is_empty() && !restore.force {
-        return Err(Error::Invalid(format!(
-            "the cluster is not serving, but could still recover, by itself or through `farline salvage`, \
-                     since the nodes {holders:?} may still hold records, even if they refuse connections; \
-                     only a forced restore gives those up ({reason})"
-        )));
-    }
-    Ok(())
+    connect(true, None, Vec::new())
 }

@@ -1,46 +1,161 @@
 //! Has the leader of a recovery found the cluster into which a checkpoint is loaded, when the old one cannot serve.
 //!
-//! The new cluster has no tables and takes none but a restore's. So no older state is served in between.
+//! The new cluster has no tables and takes none but a restore's, so no older state is served in between. The leader sees
+//! to it that no member serves on beside it. Whether the members and the logs may be given up is decided here.
 
+use super::bootstrap::{self, BOOTSTRAP_TIMEOUT};
 use super::sources::{self, Sources, Wanted};
-use super::{Restore, bootstrap, census};
+use super::{Restore, endings, members, read_configuration};
 use crate::jobs::Progress;
-use crate::recover::{self, Prospect};
-use farline::rpc::{self, Rpc};
+use crate::recover::{self, Phase, Prospect};
+use farline::rpc;
 use farline::{Error, Result};
-use farline_protocol::map::{Configuration, Map};
-use farline_protocol::model::ids::Epoch;
+use farline_config::{ClusterName, Presence};
+use farline_protocol::map::{COPIES, Configuration, Map, Member};
+use farline_protocol::timing::POLL_INTERVAL;
 use farline_protocol::wire::comeback::Order;
 use farline_protocol::wire::message::Response;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
-/// Gives up the cluster that the store has `stored`, once any checkpoint that is `wanted` has been found whole, and fits.
-pub fn begin_anew(
-    cluster: &str,
-    (stored, prospect): (&Configuration, &Prospect),
-    restore: &Restore,
-    wanted: Option<Wanted<'_>>,
-    has_changed: &mut bool,
-    observe: &mut dyn FnMut(Progress),
-) -> Result<Option<Sources>> {
-    let mut client = rpc::open_without_map(cluster)?;
-    let find = |wanted| sources::find(&mut client, &prospect.nodes, wanted, &restore.from, None, observe);
-    let checked = wanted.map(find).transpose()?;
-    let answers = client.ask_each(prospect.nodes.iter().map(|&node| (node, census::probe((0, Epoch(0))))));
-    let founders = Vec::from_iter(answers.into_iter().filter_map(|answer| match answer {
-        Ok(Response::Status(status)) => Some(status.member),
-        _ => None,
-    }));
-    let tables = checked.as_ref().map_or(&[][..], |it| &it.tables);
-    let plan = |shards| bootstrap::plan_with(shards, Epoch(1), &founders, tables).map(|_| shards);
-    // More founders get more shards, and a table takes a slot in each.
-    let shards = plan(Map::usual_shards(founders.len()))
-        .or_else(|lack| stored.map().map_or(Err(lack), |old| plan(old.shards.len() as u16)))
-        .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))?;
-    let without = if restore.confirm_ended { prospect.missing.clone() } else { Vec::new() };
-    let order = Order { without, is_empty: true, shards_for_restore: Some(shards), ..Order::default() };
-    recover::carry_out(cluster, stored, order, |_| {
-        observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 })
-    })?;
-    *has_changed = true;
-    Ok(checked)
+/// When no further node has answered for so long, all are taken to have come.
+const QUIET: Duration = Duration::from_secs(3);
+
+/// A cluster whose nodes wait for an operator.
+pub struct Outage {
+    pub stored: Configuration,
+    pub prospect: Prospect,
+}
+
+/// Waits until the cluster serves, or has no map and no logs to come back from, or else its nodes have found each other.
+pub fn find(name: &ClusterName, restore: &Restore) -> Result<Option<Outage>> {
+    let (cluster, started) = (name.to_string(), Instant::now());
+    let (mut nodes, mut changed, mut reason) = (Vec::new(), started, String::new());
+    loop {
+        let (_, stored) = read_configuration(&mut name.config_store())?;
+        if stored.map().is_some() {
+            let Some(why) = members::why_not_serving(&mut members::open(&cluster)?, POLL_INTERVAL)? else {
+                return Ok(None);
+            };
+            reason = why;
+        }
+        let is_overdue = started.elapsed() > BOOTSTRAP_TIMEOUT;
+        match recover::any_prospect(&cluster) {
+            None if stored.map().is_none() => return Ok(None),
+            Some(prospect) if prospect.phase == Phase::Waiting => {
+                if nodes != prospect.nodes {
+                    (nodes, changed) = (prospect.nodes.clone(), Instant::now());
+                }
+                let are_enough = nodes.len() >= restore.nodes.unwrap_or(COPIES);
+                if is_overdue || (are_enough && (prospect.missing.is_empty() || changed.elapsed() > QUIET)) {
+                    return Ok(Some(Outage { stored, prospect }));
+                }
+            }
+            prospect if is_overdue => {
+                return Err(Error::Failed(format!(
+                    "the cluster is not serving, but could still recover, and its nodes may still hold records, so nothing \
+                     was given up; start those that have ended ({})",
+                    prospect.map_or(reason, |it| it.reason)
+                )));
+            }
+            _ => {}
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// The same, if a further node comes soon.
+pub fn find_further(name: &ClusterName, restore: &Restore, last: &Outage) -> Result<Option<Outage>> {
+    std::thread::sleep(QUIET);
+    Ok(find(name, restore)?.filter(|it| it.prospect.nodes.len() > last.prospect.nodes.len()))
+}
+
+impl Outage {
+    /// Gives the cluster up, once any checkpoint that is `wanted` has been found whole, and fits.
+    pub fn begin_anew(
+        &self,
+        name: &ClusterName,
+        restore: &Restore,
+        wanted: Option<Wanted<'_>>,
+        observe: &mut dyn FnMut(Progress),
+    ) -> Result<Option<Sources>> {
+        let (cluster, nodes) = (name.to_string(), &self.prospect.nodes);
+        let mut client = rpc::open_without_map(&cluster)?;
+        let mut founders = members::answering(&mut client, nodes.iter().copied());
+        let without = self.require_leave(name, restore, &founders)?;
+        let (count, least) = (founders.len(), restore.nodes.unwrap_or(COPIES));
+        if count < least {
+            return Err(Error::Failed(format!(
+                "only {count} nodes answer, and the new cluster needs {least}, so nothing was given up"
+            )));
+        }
+        let find = |wanted| sources::find(&mut client, nodes, wanted, &restore.from, None, observe);
+        let checked = wanted.map(find).transpose()?;
+        founders.retain(|node| !node.draining);
+        let tables = checked.as_ref().map_or(&[][..], |it| &it.tables);
+        let plan = |shards| bootstrap::require_room(shards, &founders, tables).map(|()| shards);
+        // More founders get more shards, which may take more room.
+        let usual = Map::usual_shards(founders.len());
+        let shards = plan(usual)
+            .or_else(|_| plan(self.stored.map().map_or(usual, |old| usual.min(old.shards.len() as u16))))
+            .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))?;
+        // A node with a log may have started while the checkpoint was being read.
+        recover::any_prospect(&cluster).map_or(Ok(()), |it| require_no_logs(restore, &it))?;
+        let order = Order { without, is_empty: true, shards_for_restore: Some(shards), ..Order::default() };
+        let founding = |_: &str| observe(Progress { stage: "founding", done_bytes: 0, total_bytes: 0 });
+        recover::carry_out(&cluster, &self.stored, order, founding).map_err(|error| match error {
+            Error::Failed(why) if !restore.confirm_ended && !self.prospect.missing.is_empty() => {
+                Error::Failed(format!("{why}; {CONFIRM}"))
+            }
+            other => other,
+        })?;
+        Ok(checked)
+    }
+
+    /// Fails unless the operator has said enough to give the old members up. Returns those that the leader is to take for ended.
+    fn require_leave(
+        &self,
+        name: &ClusterName,
+        restore: &Restore,
+        nodes: &[Member],
+    ) -> Result<Vec<SocketAddr>> {
+        require_no_logs(restore, &self.prospect)?;
+        let successor = |old: &Member| nodes.iter().find(|it| it.address == old.address && it.id != old.id);
+        let has_ended = |old: &&Member| match successor(old) {
+            Some(new) if endings::has_taken_the_place(new, old, restore.confirm_ended) => true,
+            _ => nodes.iter().all(|it| it.id != old.id) && endings::is_proven(name, old),
+        };
+        let members = self.stored.map().into_iter().flat_map(|map| &map.members);
+        let (ended, holders): (Vec<_>, Vec<_>) = members.partition(has_ended);
+        let addresses = |members: &[&Member]| Vec::from_iter(members.iter().map(|it| it.address));
+        let has_twin =
+            |old: &&Member| successor(old).is_some() && (!restore.force || Presence::is_shown(old.id.0));
+        if !holders.is_empty() && !restore.confirm_ended && holders.iter().all(has_twin) {
+            return Err(Error::Invalid(format!(
+                "the nodes {:?} may still hold records: new ones answer at their addresses, as after a reboot, but \
+                 another machine could have those addresses too; {CONFIRM}",
+                addresses(&holders)
+            )));
+        } else if !holders.is_empty() && !restore.force {
+            return Err(Error::Invalid(format!(
+                "the cluster is not serving, but could still recover, by itself or through `farline salvage`, since the \
+                 nodes {:?} may still hold records, even if they refuse connections; only a forced restore gives those up",
+                addresses(&holders)
+            )));
+        }
+        Ok(if restore.confirm_ended { self.prospect.missing.clone() } else { addresses(&ended) })
+    }
+}
+
+const CONFIRM: &str = "make sure that the old nodes have ended, and say so (--confirm-ended)";
+
+fn require_no_logs(restore: &Restore, prospect: &Prospect) -> Result<()> {
+    if restore.force || prospect.is_without_logs {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "the nodes' redo logs may have later updates than any checkpoint, so nothing was restored ({}); \
+         `farline status` says how the cluster comes back from them, and only a forced restore gives them up",
+        prospect.reason
+    )))
 }

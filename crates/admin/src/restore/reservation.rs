@@ -1,6 +1,6 @@
 //! Keeps the nodes from removing the checkpoint that a restore has chosen, until the restore ends.
 
-use super::census;
+use super::members;
 use crate::jobs;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
@@ -48,7 +48,8 @@ impl Reservation {
         let (own, _) = self.0.insert((terms.clone(), renewing));
         thread::Builder::new().name("reservation".into()).spawn(move || {
             while is_over.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                let _ = census::open(&cluster).map(|mut client| client.ask_each(terms.requests(Some(state))));
+                let _ =
+                    members::open(&cluster).map(|mut client| client.ask_each(terms.requests(Some(state))));
             }
         })?;
         let (started, is_removing) =

@@ -1,7 +1,7 @@
 //! Chooses a checkpoint, and for each of its shards a copy that matches its checksums.
 
-use super::census;
 use super::choice::{Found, Known, NEWEST, names, unproven};
+use super::members;
 use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
@@ -126,7 +126,8 @@ fn find_one(
     };
     // Once the tables have gone, a node that is draining has nothing left to hand over, and ends before it has loaded.
     let owners = folders.iter().filter(|(_, folder)| folder.state == state).map(|&(address, _)| address);
-    let draining = census::draining(client, &owners.collect());
+    let owners = members::answering(client, BTreeSet::from_iter(owners));
+    let draining = Vec::from_iter(owners.iter().filter(|it| it.draining).map(|it| it.address));
     folders.retain(|(address, _)| !draining.contains(address));
     let is_there = |(address, parts): (&SocketAddr, &Vec<Part>)| {
         parts

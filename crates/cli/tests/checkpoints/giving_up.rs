@@ -9,7 +9,7 @@ use farline::rpc::Rpc;
 use farline::{Options, Schema, Type};
 use farline_admin::Restore;
 use farline_config::ClusterName;
-use farline_protocol::map::{Configuration, Member};
+use farline_protocol::map::Member;
 use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::wire::message::{Request, Response};
 use rustix::process::Signal;
@@ -126,17 +126,7 @@ fn a_restore_keeps_the_old_number_of_shards_if_more_would_not_fit() {
     }
     let nodes = Vec::from_iter((0..5).map(|node| restart(&lab, node, "--nodes 5 --memory 6MiB")));
     // A node that has yet to start would not be counted on.
-    wait_until("all five have answered a roll call", || {
-        let mut store = lab.name().parse::<ClusterName>().unwrap().config_store();
-        let (version, bytes) = store.read().unwrap().unwrap();
-        let mut configuration = Configuration::from_stored(&bytes).unwrap();
-        if configuration.roll_call.is_none() {
-            configuration.roll_call = configuration.map().map(|map| map.epoch);
-            store.swap(Some(version), &configuration.to_stored()).unwrap();
-        }
-        configuration.founders.len() == 5
-    });
-    succeed(&mut lab.farline("restore --checkpoint newest"));
+    succeed(&mut lab.farline("restore --checkpoint newest --nodes 5"));
     assert_eq!(lab.map().shards.len(), 64);
     end(&lab, nodes);
 }

@@ -326,7 +326,7 @@ fn no_node_gives_up_its_records_at_the_word_of_somebody_without_the_secret() {
             store.swap(Some(version), &forged.to_stored()).unwrap().is_some()
         });
     };
-    forge(&|found| found.cleared(None));
+    forge(&|found| found.cleared());
     // A new node must not pass it on under its own seal.
     lab.add_nodes(3);
     wait_until("the members have put their map back", || {

@@ -90,7 +90,7 @@ impl Configuration {
             // The cluster may not yet have restored what a stop has left to it.
             stopped: self.stopped.clone().filter(|it| !it.is_in_log),
             given_up,
-            ..self.cleared(None)
+            ..self.cleared()
         }
     }
 
@@ -102,9 +102,7 @@ impl Configuration {
     /// P10: whether an operator has had the nodes begin again, so that a disk of this cluster need not come back.
     /// A stop is no proof of that, since the store may have gone back to it.
     pub(crate) fn begins_without(&self, cluster: u64) -> bool {
-        self.map().is_none()
-            && !self.awaits_redo_logs()
-            && (self.founding.is_some() || self.has_given_up(cluster))
+        self.map().is_none() && !self.awaits_redo_logs() && self.has_given_up(cluster)
     }
 
     /// Whether a stop, a restore or a recovery has ended this cluster.

@@ -106,38 +106,12 @@ impl Opened {
     }
 }
 
-/// The first map that a restore has counted on: by it, the checkpoint fits. Nodes that joined later would get their
-/// shares only roughly.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Founding {
-    /// The new cluster's number.
-    pub cluster: u64,
-    /// How many shards it has.
-    pub shards: u16,
-    /// Its founders, in their order.
-    pub addresses: Vec<SocketAddr>,
-}
-
-impl Founding {
-    /// The map, with any founders that were not planned at its end.
-    pub fn draw(&self, epoch: Epoch, mut founders: Vec<Member>) -> Map {
-        let place = |founder: &Member| self.addresses.iter().position(|it| *it == founder.address);
-        founders.sort_by_cached_key(|founder| place(founder).unwrap_or(usize::MAX));
-        Map::first_with_shards(self.cluster, epoch, self.shards, founders)
-    }
-}
-
 /// The configuration store's value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Configuration {
-    /// The nodes that wait for the first map, or that have answered a roll call.
+    /// The nodes that wait for the first map.
     pub founders: Vec<Member>,
-    /// What a restore has planned, while there is no map.
-    pub founding: Option<Founding>,
-    /// While the map has this epoch, nodes that are not in it add themselves to the founders. A restore asks for that,
-    /// in order to find the checkpoints on their disks before it gives the map up.
-    pub roll_call: Option<Epoch>,
     /// The last epoch that was proposed. It rises even if the cluster is bootstrapped anew.
     pub proposed: Epoch,
     /// Who proposed it.
@@ -192,11 +166,9 @@ impl Configuration {
     }
 
     /// The same with no map, so that the nodes begin again.
-    pub fn cleared(&self, founding: Option<Founding>) -> Configuration {
+    pub fn cleared(&self) -> Configuration {
         Configuration {
             founders: Vec::new(),
-            founding,
-            roll_call: None,
             opened: None,
             stopped: None,
             will: None,
@@ -211,7 +183,7 @@ impl Configuration {
 
     /// The same, once a stop has ended the nodes.
     pub fn left_by(&self, Will { bequest, is_for_restore, saved, .. }: Will) -> Configuration {
-        Configuration { stopped: Some(bequest), is_for_restore, saved, ..self.cleared(None) }
+        Configuration { stopped: Some(bequest), is_for_restore, saved, ..self.cleared() }
     }
 
     /// The will of a stop that has ended the nodes of its map, and has yet to clear that.
@@ -224,22 +196,16 @@ impl Configuration {
 
     /// The same, where no operator has asked for it, since the cluster seems never to have had a table.
     pub(crate) fn cleared_as_unused(&self) -> Configuration {
-        Configuration { given_up: self.giving_up(true), stopped: self.stopped.clone(), ..self.cleared(None) }
+        Configuration { given_up: self.giving_up(true), stopped: self.stopped.clone(), ..self.cleared() }
     }
 
-    /// How many founders a restore has counted on.
-    pub(crate) fn planned_founders(&self) -> usize {
-        self.founding.as_ref().map_or(0, |founding| founding.addresses.len())
-    }
-
-    /// Makes the founders the members of a new cluster, whose number is drawn by the caller unless it was planned.
+    /// Makes the founders the members of a new cluster, whose number is drawn by the caller.
     pub fn open_first_map(&mut self, cluster: u64) {
         self.proposed = self.proposed.next();
         let founders = std::mem::take(&mut self.founders);
-        let map = match (self.founding.take(), self.stopped.as_ref().and_then(|it| it.shards)) {
-            (Some(founding), _) => founding.draw(self.proposed, founders),
-            (None, Some(shards)) => Map::first_with_shards(cluster, self.proposed, shards, founders),
-            (None, None) => Map::first(cluster, self.proposed, founders),
+        let map = match self.stopped.as_ref().and_then(|it| it.shards) {
+            Some(shards) => Map::first_with_shards(cluster, self.proposed, shards, founders),
+            None => Map::first(cluster, self.proposed, founders),
         };
         let map = Map { history: self.history, ..map };
         let lineage = Lineage::after(&self.given_up);

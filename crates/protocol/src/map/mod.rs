@@ -29,7 +29,7 @@ pub use arrangement::{
     COPIES, Cause, Follower, Keepers, Map, Member, Placement, Standing, Trailing, machines,
 };
 pub(crate) use bearing::{Bearing, LEAP};
-pub use configuration::{Configuration, Ending, Founding, Opened, StandIn};
+pub use configuration::{Configuration, Ending, Opened, StandIn};
 pub use difference::{Difference, Members};
 pub use lineage::{GivenUp, Lineage};
 pub use loss::{Loss, Position};

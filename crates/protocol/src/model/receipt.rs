@@ -143,6 +143,11 @@ impl Receipt {
         }
     }
 
+    /// Whether it names no disk, as where a cluster that keeps no logs begins anew. Nobody needs to have it then.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.roll.disks().is_empty()
+    }
+
     /// Whether its cut may lie in the chains of an earlier history. Its claim then lets nothing be deleted.
     pub fn names_earlier_history(&self) -> bool {
         self.claim.cut.zip(self.earlier.last()).is_some_and(|(cut, &(_, last_kept))| cut <= last_kept)

@@ -481,7 +481,7 @@ impl Node {
             }
             Request::Kept(origin) => durability::tell_kept(shared, replica, origin),
             Request::Summons(summons) => self.reconfig.summoned(shared, replica, outbox, *summons)?,
-            Request::Recover(order) => self.reconfig.comeback.take_order(shared.now, order),
+            Request::Recover(order) => self.reconfig.comeback.take_order(shared, order),
             Request::Unreachable(members) => {
                 self.reconfig.complained_of(shared, members);
                 Response::Done

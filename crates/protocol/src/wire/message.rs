@@ -605,8 +605,6 @@ pub struct Status {
     pub unreachable: Vec<NodeId>,
     /// Those of them that it cannot reach itself.
     pub missed: Vec<NodeId>,
-    /// The members whose addresses refuse its probes.
-    pub refusing: Vec<NodeId>,
     /// The members to which it can open no new link.
     pub unanswering: Vec<NodeId>,
     /// Those of them that are to blame, since it can open links to others.

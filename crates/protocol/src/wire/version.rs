@@ -166,7 +166,7 @@ mod tests {
             waits_for_all: false,
         });
         assert!(!stopped.to_stored().ends_with(vacancy.as_bytes()));
-        assert_eq!(stopped.cleared(None).stopped, None);
+        assert_eq!(stopped.cleared().stopped, None);
     }
 
     #[test]

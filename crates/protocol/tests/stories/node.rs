@@ -25,7 +25,7 @@ fn opening(map: &Arc<Map>) -> Vec<u64> {
 /// What a restore leaves in the configuration store.
 fn cleared_of(map: &Arc<Map>) -> Configuration {
     let opened = Some(Arc::new(Opened::first(Arc::clone(map))));
-    Configuration { proposed: map.epoch, opened, ..Configuration::default() }.cleared(None)
+    Configuration { proposed: map.epoch, opened, ..Configuration::default() }.cleared()
 }
 
 struct Newcomer {

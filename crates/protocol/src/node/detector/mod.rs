@@ -240,12 +240,6 @@ impl FailureDetector {
         }
     }
 
-    /// The members at whose addresses nothing listens, as far as this node can tell.
-    pub fn refusing(&self) -> impl Iterator<Item = NodeId> {
-        let members = self.nodes[..self.map.members.len()].iter();
-        members.filter(|observed| observed.is_refusing).map(|observed| observed.member.id)
-    }
-
     pub fn applicants(&self) -> impl Iterator<Item = SocketAddr> {
         self.nodes[self.map.members.len()..].iter().map(|observed| observed.member.address)
     }

@@ -95,7 +95,6 @@ pub struct Bootstrap {
     /// Those who have asked this one, and since when the first has waited.
     entrants: Vec<Member>,
     gathering_since: Time,
-    next_answer: Time,
 }
 
 impl Bootstrap {
@@ -107,7 +106,6 @@ impl Bootstrap {
             has_asked: None,
             entrants: Vec::new(),
             gathering_since: Time::ZERO,
-            next_answer: Time::ZERO,
         }
     }
 
@@ -150,11 +148,7 @@ impl Bootstrap {
     /// The store holds no map. The first must have an epoch above `used`.
     pub fn enrol(&mut self, shared: &mut Shared, store: &mut ConfigStore, outbox: &mut Outbox, used: Epoch) {
         let has_just_tried = std::mem::take(&mut self.is_enrolling);
-        // A restore does not count on a node that is about to leave, so that must take no founder's place.
-        let is_done_with = |node: &Member| {
-            (node.draining && store.known.founding.is_some())
-                || store.known.founders.iter().any(|it| it.id == node.id)
-        };
+        let is_done_with = |node: &Member| store.known.founders.iter().any(|it| it.id == node.id);
         self.entrants.retain(|entrant| !is_done_with(entrant));
         let is_enrolled = is_done_with(&shared.me);
         if self.entrants.is_empty()
@@ -170,7 +164,7 @@ impl Bootstrap {
         let mut configuration =
             if is_enrolled { store.known.clone() } else { store.known.with_founder(&shared.me) };
         configuration.proposed = configuration.proposed.max(used);
-        let needed = self.founders.max(configuration.planned_founders());
+        let needed = self.founders;
         for entrant in self.entrants.iter().take(needed.saturating_sub(configuration.founders.len()).max(1)) {
             configuration.add_founder(entrant);
         }
@@ -185,20 +179,6 @@ impl Bootstrap {
         }
         self.is_enrolling = true;
         store.swap(shared, configuration);
-    }
-
-    /// Makes this node known to a restore that has asked, unless the map leads to its address.
-    pub fn answer_roll_call(&mut self, shared: &mut Shared, store: &mut ConfigStore) {
-        let known = &store.known;
-        let is_asked = known.map().is_some_and(|map| {
-            known.roll_call == Some(map.epoch) && map.members.iter().all(|it| it.address != shared.me.address)
-        });
-        let has_answered = || known.founders.iter().any(|founder| founder.id == shared.me.id);
-        if is_asked && !has_answered() && shared.now >= self.next_answer && store.can_swap(shared.now) {
-            self.next_answer = shared.now + PROBE_INTERVAL + stagger(shared, self.crowd());
-            let configuration = known.with_founder(&shared.me);
-            store.swap(shared, configuration);
-        }
     }
 
     /// The store holds a map. Returns whether this node may be the one that drew it.

@@ -34,7 +34,6 @@ impl Reconfiguration {
             is_full: replica.is_full(),
             unreachable: self.detector.iter().flat_map(|detector| detector.unreachable(shared)).collect(),
             missed: self.detector.iter().flat_map(|it| it.missed(shared.clock.now, shared.me.id)).collect(),
-            refusing: self.detector.iter().flat_map(FailureDetector::refusing).collect(),
             unanswering: members_at(&shared.unanswering),
             shut: members_at(&shared.shut),
             applicants: self.detector.iter().flat_map(FailureDetector::applicants).collect(),

@@ -32,7 +32,8 @@ impl Reconfiguration {
 
     fn may_need_comeback(&self, shared: &Shared, replica: &Replica) -> bool {
         let has_no_way_in = || self.store.known.map().is_some() || !self.may_found(shared);
-        shared.feed.as_ref().is_some_and(|feed| feed.last_receipt().is_some())
+        // One that keeps no log can only begin anew for an operator, so it leads only if the cluster is stuck.
+        shared.feed.as_ref().map_or(self.obstacle.is_some(), |feed| feed.last_receipt().is_some())
             && self.store.has_answered()
             && (self.obstacle.is_some()
                 || (self.is_stranger(shared) && self.store.known.is_unused)
@@ -153,7 +154,7 @@ impl Reconfiguration {
     ) -> Result<Option<Errand>, String> {
         let catalog = Catalog::decode(&catalog).ok_or("the list of tables is malformed")?;
         let mut metadata = catalog.into_metadata(map.began);
-        metadata.receipt = Some(receipt);
+        metadata.receipt = Some(receipt).filter(|it| !it.is_blank());
         let me = map.index_of(shared.me.id).filter(|_| metadata.suits(&map)).ok_or("the map does not fit")?;
         if let Some(((cluster, _), _)) = replica.life() {
             (self.forgotten, self.comeback.attending.ended_in) = (Some(cluster), Some(cluster));

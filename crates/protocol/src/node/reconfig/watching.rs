@@ -27,7 +27,6 @@ impl Reconfiguration {
             || now < self.judges_until
             || now >= self.probed_at + deputies::patience(self.rank);
         self.heard_witness_at.take_if(|moment| now >= *moment + SILENCE_LIMIT);
-        self.bootstrap.answer_roll_call(shared, &mut self.store);
         let may_be_left_behind = self.obstacle.is_some() || now >= self.probed_at + SILENCE_LIMIT;
         if me.is_none()
             || (!self.is_monitor && may_be_left_behind)

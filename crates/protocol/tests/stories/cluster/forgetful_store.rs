@@ -148,7 +148,7 @@ fn new_nodes_found_no_second_cluster_in_a_store_that_was_emptied() {
 fn nor_in_one_that_has_gone_back_to_when_it_was_cleared() {
     let settings = Settings { founders: 3, may_have_forerunner: true, ..Settings::default() };
     let mut rig = Rig::with_settings(5, settings);
-    let backup = rig.configuration.cleared(None);
+    let backup = rig.configuration.cleared();
     rig.configuration = backup.clone();
     watch(&mut rig, 5);
     rig.client = farline_protocol::client::ClientEngine::new(1);
@@ -207,7 +207,7 @@ fn a_cluster_that_was_given_up_on_purpose_stays_so_when_its_map_comes_back() {
     let (mut rig, _, _) =
         after_two_changes(Rig::with_settings(5, Settings { founders: 5, ..Settings::default() }));
     let backup = rig.configuration.clone();
-    rig.configuration = backup.cleared(None);
+    rig.configuration = backup.cleared();
     watch(&mut rig, 3);
     let second = Arc::clone(rig.map());
     assert_ne!(second.cluster, backup.map().unwrap().cluster);

@@ -103,7 +103,7 @@ fn the_witnesses_learn_that_another_founder_has_cleared_their_map() {
     let mut rig = Rig::new(5);
     rig.run(1000);
     // Only node 5 has cause to read the store, since nobody probes it for a while.
-    rig.configuration = rig.configuration.cleared(None);
+    rig.configuration = rig.configuration.cleared();
     rig.cut_off_from_store = vec![1, 2, 3, 4];
     rig.hold(|message| message.from == 5 || message.to == 5);
     rig.run_until(FAILOVER_MS, |rig| !rig.configuration.founders.is_empty());

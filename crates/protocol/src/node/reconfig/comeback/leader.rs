@@ -71,7 +71,10 @@ impl Leader {
             self.next_look = now + POLL_INTERVAL / 2;
             self.gather(shared, store);
             let prospect = self.look(shared, store);
-            if prospect.phase == Phase::Waiting && prospect.reason != self.prospect.reason {
+            if prospect.phase == Phase::Waiting
+                && !prospect.is_without_logs
+                && prospect.reason != self.prospect.reason
+            {
                 tracing::warn!(
                     "the cluster does not come back from its disks yet, since {}",
                     prospect.reason
@@ -79,6 +82,7 @@ impl Leader {
             }
             self.prospect = prospect;
         }
+        self.prospect.is_without_logs |= shared.feed.is_none() && self.prospect.phase != Phase::Waiting;
         store.poll_promptly(shared, POLL_INTERVAL);
         self.muster.drive(shared, outbox, &self.prospect);
     }

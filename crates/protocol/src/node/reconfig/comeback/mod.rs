@@ -55,10 +55,15 @@ impl Comeback {
     }
 
     /// Takes an operator's order, if this node leads.
-    pub fn take_order(&mut self, now: Time, order: Option<Order>) -> Response {
+    pub fn take_order(&mut self, shared: &Shared, order: Option<Order>) -> Response {
+        let now = shared.now;
         self.leader.iter_mut().zip(order).for_each(|(leader, order)| leader.take_order(now, order));
-        let is_about_to_lead =
-            self.leads_at.map(|_| Prospect { reason: FINDING.into(), ..Prospect::default() });
+        let is_without_logs = shared.feed.is_none();
+        let is_about_to_lead = self.leads_at.map(|_| Prospect {
+            reason: FINDING.into(),
+            is_without_logs,
+            ..Prospect::default()
+        });
         Response::Prospect(self.prospect(now).cloned().or(is_about_to_lead))
     }
 

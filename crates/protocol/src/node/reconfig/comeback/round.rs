@@ -192,7 +192,7 @@ impl Round {
                 (0..self.members.len()).find_map(failure).map_or(Ok(()), Err)?;
                 if let Some(nodes) = awaited(&|place| result(place).is_some()) {
                     return Ok(format!("the nodes at {nodes} are loading their records"));
-                } else if Rule::P13.holds() {
+                } else if Rule::P13.holds() && !receipt.is_blank() {
                     self.ask_all(muster, |_| Step::Receive(Arc::clone(receipt)));
                     Stage::Receipts(Arc::clone(map), Arc::clone(receipt))
                 } else {

@@ -172,7 +172,8 @@ impl<'a> Findings<'a> {
         let struck = Receipt { roll: rolls[0].clone(), former: rolls[1].clone(), ..Receipt::clone(&receipt) };
         // The last receipt in force may be on the disks that are struck, and on any one other.
         let are_all_found = || rolls.iter().flat_map(Roll::disks).all(|it| self.is_found(it));
-        if !proof.vouches_for(&struck) || !(proof.vouches_for(&receipt) || are_all_found()) {
+        let is_vouched_for = proof.vouches_for(&struck) && (proof.vouches_for(&receipt) || are_all_found());
+        if !is_vouched_for && !struck.is_blank() {
             let missing = list(&self.missing(&[&struck.roll, &struck.former]));
             return Err(format!(
                 "too few disks have been found to tell which is the last state, without {missing}"

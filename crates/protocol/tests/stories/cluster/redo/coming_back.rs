@@ -189,11 +189,8 @@ fn a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log() {
     story.await_all_durable();
     story.cut_power_of(&ALL);
     let bequest = Bequest { checkpoint: Some("earlier".into()), nodes: 5, shards: None, is_in_log: false };
-    story.rig.configuration = Configuration {
-        stopped: Some(bequest),
-        is_for_restore: true,
-        ..story.rig.configuration.cleared(None)
-    };
+    story.rig.configuration =
+        Configuration { stopped: Some(bequest), is_for_restore: true, ..story.rig.configuration.cleared() };
     story.rig.configuration.given_up.clear();
     story.reboot(&ALL);
     let prospect = story.await_operator();

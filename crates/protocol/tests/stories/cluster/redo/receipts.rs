@@ -322,7 +322,7 @@ fn a_node_reports_no_chain_or_receipt_of_a_cluster_that_has_been_given_up() {
         }
         false
     });
-    story.rig.configuration = story.rig.configuration.cleared(None);
+    story.rig.configuration = story.rig.configuration.cleared();
     // The disks get no turn meanwhile.
     watch(&mut story.rig, 5);
     assert!(answers.get() > 0 && story.standing().durable.is_none());
