@@ -36,7 +36,7 @@ pub struct Arguments {
     /// Copies of the data directories of machines that are gone, each on any node's machine
     #[arg(long, value_name = "DIRECTORY", num_args = 1..)]
     from: Vec<PathBuf>,
-    /// After all nodes have restarted: go ahead with so many, even if they were told to wait for more
+    /// If a new cluster must be founded: wait for so many nodes, whatever they were told to wait for
     #[arg(long, value_name = "COUNT")]
     nodes: Option<usize>,
     // It lets a cluster that has records go back to a checkpoint. It is off because every later update is then lost.

@@ -43,7 +43,7 @@ pub struct Restore {
     pub checkpoint: Option<String>,
     /// Copies of other nodes' data directories. Each node looks for these paths on its own machine.
     pub from: Vec<PathBuf>,
-    /// If the cluster has to be bootstrapped anew: go ahead with so many nodes, even if they wait for more.
+    /// If the cluster has to be bootstrapped anew: wait for so many nodes, whatever they were told to wait for.
     pub nodes: Option<usize>,
     /// Give up what the cluster holds, even if it is serving or could still recover.
     pub force: bool,

@@ -163,6 +163,7 @@ impl Lab {
     /// The checkpoints of which a node has a folder.
     pub fn folders(&self, node: usize) -> Vec<String> {
         let names = fs::read_dir(self.disk(node)).unwrap().map(|entry| entry.unwrap().file_name());
+        let names = names.filter(|name| name != "redo");
         names.map(|name| name.to_str().unwrap().strip_prefix("checkpoint-").unwrap().to_owned()).collect()
     }
 

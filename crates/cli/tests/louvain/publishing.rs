@@ -78,6 +78,24 @@ fn a_run_whose_disk_was_full_is_written_by_the_same_command_without_being_done_a
 }
 
 #[test]
+fn a_run_that_is_resumed_at_its_output_waits_for_the_workers_of_a_part_that_has_come() {
+    let scene = Scene::new();
+    let command = |part| {
+        format!("louvain --vertices 3000 --workers 1 --run test --parts 2 --part {part} --out out{part}")
+    };
+    scene.make_shim(include_str!("full_disk.c"));
+    [0, 1]
+        .map(|part| scene.start_with_shim(&command(part)))
+        .into_iter()
+        .for_each(|it| fail(it, "No space left"));
+    scene.make_shim(include_str!("late_worker.c"));
+    let (prompt, late) = (scene.start(&command(0)), scene.start_with_shim(&command(1)));
+    [prompt, late].into_iter().for_each(|part| drop(succeed(part)));
+    assert!(scene.sandbox.path("late").exists());
+    assert_eq!(scene.read_by_manifest("out0"), scene.read("out0") + &scene.read("out1"));
+}
+
+#[test]
 fn a_worker_that_stalled_puts_no_file_over_that_of_a_later_generation() {
     let sandbox = Sandbox::new();
     let path = sandbox.path("out");

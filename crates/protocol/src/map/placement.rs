@@ -215,7 +215,8 @@ impl Map {
         (16 * founders).next_power_of_two().clamp(64, 4096) as u16
     }
 
-    pub(crate) fn first_with_shards(cluster: u64, epoch: Epoch, shards: u16, members: Vec<Member>) -> Map {
+    /// The same with just so many shards.
+    pub fn first_with_shards(cluster: u64, epoch: Epoch, shards: u16, members: Vec<Member>) -> Map {
         let shards = vec![Placement::default(); shards.into()];
         let standings = vec![Standing::default(); members.len()];
         let mut map = Map {
