@@ -110,6 +110,10 @@ def health(lab, number):
         return error.code
 
 
+def last_in(folder):
+    return "--checkpoint=" + max(mark.parent.name for mark in Path(folder).glob("**/checkpoint-*/confirmed")).removeprefix("checkpoint-")
+
+
 def power_cut(lab, survivors):
     [victim.wait() for victim in lab.kill(*lab.nodes)]
     [lab.start(number) for number in survivors], sleep(1.5)
@@ -607,7 +611,7 @@ def checkpoints_in_faults():
         status, text = lab.run("checkpoint")
         expect(status != 0, "with a full disk:", text)
         power_cut(lab, [0, 1, 2]), sp.run(["umount", f"{lab.folder}/data-4"], check=True), [shutil.rmtree(f"{lab.folder}/data-{number}") for number in (3, 4)]
-        status, text = lab.run("restore", "--checkpoint=newest", "--nodes", 3)
+        status, text = lab.run("restore", last_in(lab.folder), "--nodes", 3)
         expect(status == 0, text)
         with farline.Client(lab.cluster) as again:
             found = again.export(again.open_table("t"))
@@ -629,13 +633,13 @@ def damaged_checkpoints():
             return client.export(client.open_table("t"))
     for _ in range(3):
         with cluster(5, 100_000) as (lab, _, _):
-            lab.must("checkpoint"), expect(lab.run("restore", "--checkpoint=newest")[0] == 1, "a cluster that has tables was not refused")
-            lab.pause(0, 1, 2), expect(lab.run("restore", "--checkpoint=newest")[0] == 1, "a cluster that might recover was not refused"), lab.resume(0, 1, 2)
+            lab.must("checkpoint"), expect(lab.run("restore", last_in(lab.folder))[0] == 1, "a cluster that has tables was not refused")
+            lab.pause(0, 1, 2), expect(lab.run("restore", last_in(lab.folder))[0] == 1, "a cluster that might recover was not refused"), lab.resume(0, 1, 2)
             power_cut(lab, range(5)), [damage(number) for number in random.sample(range(5), 2)]
-            status, text = lab.run("restore", "--checkpoint=newest")
+            status, text = lab.run("restore", last_in(lab.folder))
             expect(status == 0 and (records() == numbered(100_000)).all(), "with two damaged disks:", text)
             lab.must("update", "t", "0.b=1"), [damage(number) for number in range(5)]
-            status, text = lab.run("restore", "--checkpoint=newest", "--force")
+            status, text = lab.run("restore", last_in(lab.folder), "--force")
             expect(status == 1 and records()["b"][0] == 1, "with no good copy:", status, text)
     return "three times, it restored past two damaged disks, refused a cluster in use, and changed nothing with no good copy"
 
@@ -644,18 +648,18 @@ def damaged_checkpoints():
 def restore_refusals():
     with cluster(5) as (lab, client, table):
         lab.must("checkpoint"), lab.must("update", "t", "0.b=1")
-        expect(lab.run("restore", "--checkpoint=newest", "--confirm-ended")[0] == 1, "--confirm-ended gave up the tables of a cluster that serves")
+        expect(lab.run("restore", last_in(lab.folder), "--confirm-ended")[0] == 1, "--confirm-ended gave up the tables of a cluster that serves")
         os.symlink("nowhere", "link")
         for path in ["link", "missing"]:
-            expect((answer := lab.run("restore", "--checkpoint=newest", "--force", "--from", os.path.abspath(path)))[0] == 1, path, answer)
+            expect((answer := lab.run("restore", last_in(lab.folder), "--force", "--from", os.path.abspath(path)))[0] == 1, path, answer)
         lab.kill(0, 1, 2), [lab.start(number) for number in range(3)], sleep(3)
         for more in [[], ["--confirm-ended"]]:
-            expect((answer := lab.run("restore", "--checkpoint=newest", *more))[0] == 1, "members that answer were given up:", more, answer)
+            expect((answer := lab.run("restore", last_in(lab.folder), *more))[0] == 1, "members that answer were given up:", more, answer)
     with cluster(5) as (lab, client, table):
         lab.must("checkpoint"), lab.must("update", "t", "0.b=1")
         snapshot = client.snapshot()
-        expect(lab.run("restore", "--checkpoint=newest", "--force", "--from", os.path.abspath("link"))[0] == 1 and first_b(lab) == 1, "a restore that failed has changed a record")
-        lab.must("restore", "--checkpoint=newest", "--force"), expect(first_b(lab) == 0, "the restored record is wrong")
+        expect(lab.run("restore", last_in(lab.folder), "--force", "--from", os.path.abspath("link"))[0] == 1 and first_b(lab) == 1, "a restore that failed has changed a record")
+        lab.must("restore", last_in(lab.folder), "--force"), expect(first_b(lab) == 0, "the restored record is wrong")
         raises(farline.SnapshotTooOldError, snapshot.read, client.open_table("t"), [0])
     return "a restore gave up no member that answers and no table in use, and changed nothing with a path that leads nowhere; its table could not be read at an earlier snapshot"
 
@@ -666,7 +670,7 @@ def whose_checkpoints():
     with cluster(5) as (lab, _, _):
         lab.must("checkpoint")
         first = names()
-        power_cut(lab, range(5)), lab.must("restore", "--checkpoint=newest"), lab.must("update", "t", "0.b=1"), lab.must("checkpoint")
+        power_cut(lab, range(5)), lab.must("restore", last_in(lab.folder)), lab.must("update", "t", "0.b=1"), lab.must("checkpoint")
         expect(len(second := names()) == 1 and second != first, "the checkpoint that was restored was not replaced:", second)
         [victim.wait() for victim in lab.kill(*lab.nodes)], shutil.rmtree(f"{lab.cluster}/register"), [lab.start(number) for number in range(5)]
         lab.must("table", "create", "other", "--records", 1, "a:u8"), lab.must("checkpoint"), lab.must("checkpoint")
@@ -709,8 +713,8 @@ def restore_after_drains():
         for number in gone:
             expect("--data" in lab.must("drain", lab.address(number)) and lab.nodes.pop(number).wait(30) == 0, "a drain did not warn, or its node did not end well")
         power_cut(lab, list(lab.nodes))
-        expect((answer := lab.run("restore", "--checkpoint=newest", "--nodes", 3))[0] in (1, 4) and "no good copy" in answer[1], "with a shard on no disk:", answer)
-        expect((answer := lab.run("restore", "--checkpoint=newest", "--nodes", 3, "--from", f"{lab.folder}/data-{gone[0]}"))[0] == 0, answer)
+        expect((answer := lab.run("restore", last_in(lab.folder), "--nodes", 3))[0] in (1, 4) and "no good copy" in answer[1], "with a shard on no disk:", answer)
+        expect((answer := lab.run("restore", last_in(lab.folder), "--nodes", 3, "--from", f"{lab.folder}/data-{gone[0]}"))[0] == 0, answer)
         with farline.Client(lab.cluster) as client:
             expect((client.export(client.open_table("t")) == numbered(20_000)).all(), "the restored records are wrong")
     return "after three drains a restore was refused, and with --from and one drained node's directory it was right"
@@ -857,7 +861,7 @@ def up_and_down():
     expect(not (shown := list(filter(others_can_read, private))), "others can read", shown)
     Path("a/data/notes").write_text("mine")
     expect(command("up", "--cluster", "a")[0] == 1 and command("get", "t", 0, "--cluster", "a") == (0, "0: a=7"), "a second `up` did harm")
-    command("down", "--cluster", "a"), command("up", "--nodes", 3, "--memory", "200MiB", "--cluster", "a"), command("restore", "--checkpoint=newest", "--cluster", "a")
+    command("down", "--cluster", "a"), command("up", "--nodes", 3, "--memory", "200MiB", "--cluster", "a"), command("restore", last_in("a"), "--cluster", "a")
     for name in "ab":
         expect(command("get", "t", 0, "--cluster", name) == (0, "0: a=7"), f"cluster {name} lost its record")
         command("down", "--discard-checkpoints", "--cluster", name)

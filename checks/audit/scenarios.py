@@ -930,7 +930,9 @@ def restore(lab, rebooted=0):
     """A checkpoint is taken under load while a member trails. Then everything dies. What is restored must have held during the checkpoint.
     In the other forms, five or four nodes come back with the same disks and an empty /dev/shm, as after a reboot or on machines from one snapshot."""
     lab.stop(lab.order[2]), sleep(0.5)
-    start, _, end = now(), lab.note(lab.call("farline checkpoint")), now()
+    start, text, end = now(), lab.call("farline checkpoint"), now()
+    lab.note(text)
+    name = text.partition(" is confirmed")[0].rpartition(" ")[2]
     with lab.excused():
         sleep(1), lab.signal_clients("", SIGKILL), lab.kill(*lab.members), lab.etcd["e"].kill(), sleep(0.5)
         lab.start_etcd("e")
@@ -938,12 +940,12 @@ def restore(lab, rebooted=0):
             lab.start(*lab.members[:rebooted], program=f"""unshare --mount sh -c 'mount -t tmpfs none /dev/shm && exec "$@"' sh {lab.farline}"""), sleep(2)
             fewer = " --nodes 4 --force" * (rebooted == 4)
             for options in ["--nodes 4", "--nodes 4 --force", "--nodes 4 --confirm-ended"] if fewer else ["", "--force"]:
-                text = lab.call(f"farline restore --checkpoint newest {options}")
+                text = lab.call(f"farline restore --checkpoint {name} {options}")
                 lab.expect("D105", lab.code == 1, f"restore {options} ended with status {lab.code}: {text[:300]}")
-            text = lab.call(f"farline restore --checkpoint newest --confirm-ended{fewer}")
+            text = lab.call(f"farline restore --checkpoint {name} --confirm-ended{fewer}")
             lab.expect("D105", lab.code == 0, text), lab.whole(rebooted)
         else:
-            lab.start(*lab.members), sleep(2), lab.note(lab.call("farline restore --checkpoint newest")), lab.whole()
+            lab.start(*lab.members), sleep(2), lab.note(lab.call(f"farline restore --checkpoint {name}")), lab.whole()
     text, lab.rolled_back = lab.call("audit final op-final"), True
     lab.expect("D45", '"adds_up":true' in text, text[:60])
     lab.expect("audit", "illegal" in lab.call(f"audit check {lab.dir}"), "as it happened, with the rollback, the history is illegal")

@@ -17,7 +17,8 @@ def calls(machines):
 
 def scene():
     machines = cluster(range(1, 9))
-    machines[0].must(f"FARLINE_CLUSTER={machines[0].cluster} farline checkpoint", quiet=True)
+    said = machines[0].must(f"FARLINE_CLUSTER={machines[0].cluster} farline checkpoint", quiet=True)
+    name = said.partition(" is confirmed")[0].rpartition(" ")[2]
     at_once(lambda it: it.power_off(), machines)
     for machine in machines:
         machine.boot()
@@ -29,7 +30,7 @@ def scene():
     started = time.monotonic() - began
 
     def restore():
-        return machines[0].farline("restore --checkpoint newest --force --confirm-ended", seconds=60)
+        return machines[0].farline(f"restore --checkpoint {name} --force --confirm-ended", seconds=60)
 
     status, text = restore()
     is_restored = status == 0 or wait_until(lambda: restore()[0] == 0, 60 - started)

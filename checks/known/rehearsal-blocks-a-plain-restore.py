@@ -14,7 +14,7 @@ SIZES = ("--memory", "64MiB", "--history", "1MiB", "--redo", "off")
 def shows():
     farline("up", "--nodes", "3", *SIZES)
     farline("table", "create", "t", "--records", "9", "x:u64")
-    farline("stop")
+    name = farline("stop").stdout.split()[1]
     trial = ("--cluster", "trial")
     farline("secret", *trial)
     nodes = []
@@ -22,7 +22,7 @@ def shows():
         options = ("--nodes", "3", "--machine", f"m{number}", "--data", f"lab/data/node-{number}")
         nodes.append(start(FARLINE, "node", *trial, *options, *SIZES, stderr=subprocess.DEVNULL))
     until("the rehearsal serves", lambda: farline("status", *trial, check=False).returncode == 0)
-    farline("restore", "--checkpoint=newest", *trial)
+    farline("restore", "--checkpoint", name, *trial)
     if "--control" not in sys.argv:
         farline("table", "drop", "t", *trial)
         farline("stop", *trial)
@@ -32,7 +32,7 @@ def shows():
     farline("up", "--nodes", "3", *SIZES)
     restore = farline("restore", check=False)
     print(restore.stdout, restore.stderr)
-    assert restore.returncode == 0 or "may have been dropped" in restore.stderr
+    assert restore.returncode == 0 or "say which checkpoint" in restore.stderr
     return restore.returncode != 0
 
 

@@ -31,7 +31,7 @@ def shows():
     farline(*UP)
     restore = farline("restore", check=False)
     print(restore.stdout, restore.stderr)
-    assert restore.returncode == 0 or "may have been dropped" in restore.stderr
+    assert restore.returncode == 0 or "say which checkpoint" in restore.stderr
     return restore.returncode != 0
 
 

@@ -17,11 +17,11 @@ def shows():
     fields = [f"f{index:063}:u8" for index in range(4096)]
     for index in range(15):
         farline("table", "create", f"t{index}", "--records", "10", *fields)
-    farline("checkpoint")
+    name = farline("checkpoint").stdout.split()[1]
     loops = [
         start(sys.executable, "-c", "while True: pass") for _ in range(0 if "--control" in sys.argv else 10)
     ]
-    restore = subprocess.run([FARLINE, "restore", "--force", "--checkpoint=newest"], timeout=200, check=False)
+    restore = subprocess.run([FARLINE, "restore", "--force", "--checkpoint", name], timeout=200, check=False)
     for loop in loops:
         loop.kill()
     assert restore.returncode in (0, 4)

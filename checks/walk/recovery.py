@@ -14,8 +14,9 @@ from world import PATIENCE_SECONDS, World, insist
 GRACE_SECONDS = 6
 
 
-def restore_command(world: World, checkpoint: str = "newest") -> str:
+def restore_command(world: World, checkpoint: str = "") -> str:
     """It is always safe: it gives up no member that answers, and no table of a cluster that serves."""
+    checkpoint = checkpoint or disks.own_checkpoints(world.machines)[-1]
     return f"restore --checkpoint {checkpoint} --confirm-ended --nodes {len(world.members)}"
 
 
@@ -75,12 +76,10 @@ class Recovery:
                 world.cluster.start()
 
     def _restore(self) -> None:
-        """The first is plain. Later ones have the disks that were taken away, and then name a checkpoint."""
+        """Every second one has the disks that were taken away."""
         world = self._world
-        newest = disks.own_checkpoints(world.machines)[-1]
-        plain, named = restore_command(world), restore_command(world, newest)
-        commands = [plain, plain + shelf_options(), named + shelf_options()]
-        world.cluster.command(world.members[0], commands[self._restores % 3], 40)
+        shelves = shelf_options() if self._restores % 2 else ""
+        world.cluster.command(world.members[0], restore_command(world) + shelves, 40)
         self._restores += 1
 
 

@@ -50,11 +50,11 @@ def power_cut(world: World, how: str) -> None:
 
 def go_back(world: World, how: str) -> None:
     """A forced restore of a cluster that serves. It is run again until it has succeeded."""
-    words, cluster = "restore --force --checkpoint newest", world.cluster
+    cluster = world.cluster
     named = f"restore --force --checkpoint {disks.own_checkpoints(world.machines)[-1]}"
     with world.load.held():
         world.judge.roll_back()
-        if not attempt(world, how, "restore", lambda it: cluster.command(it, words)) or how == "twice":
+        if not attempt(world, how, "restore", lambda it: cluster.command(it, named)) or how == "twice":
             insist("a restore succeeded", lambda: cluster.command(world.members[0], named).status == 0)
 
 

@@ -152,8 +152,8 @@ until is_stopped; do
   # A stop is refused while the nodes are ending for another, and the supervisors speak only after that.
   for _ in {1..25}; do is_stopped || sleep 0.2 || true; done
 done
-! grep -q 'is confirmed' "$folder/stop.out" ||
-  echo "farline.sbatch: the next job can begin with \`farline restore --checkpoint newest --from $folder/data/*\`"
+! grep -oP 'checkpoint \K\S+(?= is confirmed)' "$folder/stop.out" >"$folder/checkpoint" ||
+  echo "farline.sbatch: the next job can begin with \`farline restore --checkpoint $(cat "$folder/checkpoint") --from $folder/data/*\`"
 
 # A command that has been refused an update gets a moment to end in its own way.
 for _ in {1..25}; do ! is_running $command || sleep 0.2; done

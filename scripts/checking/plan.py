@@ -25,7 +25,7 @@ ROUGH, PLAIN = (
 )
 VENVS = f"export FARLINE_TEST_VENVS={shlex.quote(str(TARGET / 'python'))};"
 RELEASED = f"export FARLINE={shlex.quote(str(TARGET / 'plain/release/farline'))};"
-SHORT_WALK = "python3 -B checks/walk/test_judge.py && checks/walk/run 1 4 --length 4 --seconds 60"
+SHORT_WALK = "python3 -B checks/walk/test_judge.py && checks/walk/run 1 4 --length 4 --seconds 60 --redo"
 
 BUILD = Step("build", f"cargo test {WORKSPACE} --no-run --quiet")
 BUILD_RELEASE = Step("build-release", f"{PLAIN} cargo build --locked --quiet --release --package farline-cli")

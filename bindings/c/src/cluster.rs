@@ -15,7 +15,7 @@ pub type FarlineObserver =
 /// What to restore, and how. All zeros is the default.
 #[repr(C)]
 pub struct FarlineRestore {
-    /// Optional: the checkpoint's name, or "newest". The default is that of the stop before this cluster.
+    /// Optional: the checkpoint's name. The default is that of the stop before this cluster.
     pub checkpoint: *const c_char,
     /// Copies of other nodes' data directories. Each node looks for these paths on its own machine.
     pub from: *const *const c_char,

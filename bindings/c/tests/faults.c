@@ -167,8 +167,10 @@ static void a_checkpoint_is_restored(Bank *bank) {
     export_accounts(bank, saved);
     OK(farline_verify(bank->client, NULL, NULL, &verified));
     OK(farline_checkpoint(bank->client, note_progress, &stages, &checkpoint));
+    char name[80];
+    EXPECT(sscanf(checkpoint, "{\"name\":\"%79[^\"]", name) == 1);
     OK(farline_load(bank->client, bank->table, 0, found, sizeof found));
-    OK(farline_restore(getenv("FARLINE_CLUSTER"), &(FarlineRestore){.checkpoint = "newest", .force = true}, NULL, NULL, &restored));
+    OK(farline_restore(getenv("FARLINE_CLUSTER"), &(FarlineRestore){.checkpoint = name, .force = true}, NULL, NULL, &restored));
     EXPECT(strstr(verified, "\"differences\":[]") && stages > 0 && strstr(restored, "\"bank\""));
     farline_json_free(verified), farline_json_free(checkpoint), farline_json_free(restored);
     farline_table_free(bank->table);
@@ -177,9 +179,9 @@ static void a_checkpoint_is_restored(Bank *bank) {
     EXPECT(!memcmp(saved, found, sizeof found));
 
     const char *cluster = getenv("FARLINE_CLUSTER");
-    EXPECT(farline_restore_table(cluster, "bank", NULL, &(FarlineRestore){.checkpoint = "newest"}, NULL, NULL, &restored) == FARLINE_INVALID);
+    EXPECT(farline_restore_table(cluster, "bank", NULL, &(FarlineRestore){.checkpoint = name}, NULL, NULL, &restored) == FARLINE_INVALID);
     EXPECT(farline_restore_table(cluster, "bank", "copy", &(FarlineRestore){.nodes = 3}, NULL, NULL, &restored) == FARLINE_INVALID);
-    OK(farline_restore_table(cluster, "bank", "copy", &(FarlineRestore){.checkpoint = "newest"}, NULL, NULL, &restored));
+    OK(farline_restore_table(cluster, "bank", "copy", &(FarlineRestore){.checkpoint = name}, NULL, NULL, &restored));
     farline_json_free(restored);
     Bank copy = *bank;
     OK(farline_open_table(bank->client, "copy", &copy.table));

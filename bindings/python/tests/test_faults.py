@@ -215,19 +215,19 @@ def test_an_update_that_meets_a_stop_has_an_error_of_its_own(cluster, client, gr
 
 def test_as_many_checkpoints_are_kept_as_were_asked_for(cluster, client, graph):
     names = [client.checkpoint(keep=3)["name"] for _ in range(4)]
-    assert farline.restore(cluster, checkpoint="newest", force=True)["others"] == names[1:3]
+    assert farline.restore(cluster, checkpoint=names[-1], force=True)["others"] == names[1:3]
     with pytest.raises(farline.InvalidError, match="at least 1"):
         client.checkpoint(keep=0)
 
 
 def test_a_checkpoint_is_restored(cluster, client, graph):
-    before, checkpoint = client.export(graph), client.checkpoint()
+    before, name = client.export(graph), client.checkpoint()["name"]
     client.update(farline.Update().set(EVERY_ID, graph.field("label"), 0))
     with pytest.raises(farline.FailedError, match="forced"):
-        farline.restore(cluster, checkpoint="newest")
+        farline.restore(cluster, checkpoint=name)
     with pytest.raises(farline.FailedError, match="forced"):
-        farline.restore(cluster, checkpoint="newest", confirm_ended=True)
-    assert farline.restore(cluster, checkpoint="newest", force=True)["checkpoint"] == checkpoint["name"]
+        farline.restore(cluster, checkpoint=name, confirm_ended=True)
+    assert farline.restore(cluster, checkpoint=name, force=True)["checkpoint"] == name
     assert np.array_equal(client.export(client.open_table(graph.name)), before)
 
 

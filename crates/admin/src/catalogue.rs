@@ -53,11 +53,7 @@ pub fn checkpoints(cluster: &str, from: &[PathBuf]) -> Result<Catalogue> {
     ask(&mut client, nodes, from)
 }
 
-pub(crate) fn ask(
-    client: &mut Client,
-    mut nodes: BTreeSet<SocketAddr>,
-    from: &[PathBuf],
-) -> Result<Catalogue> {
+fn ask(client: &mut Client, mut nodes: BTreeSet<SocketAddr>, from: &[PathBuf]) -> Result<Catalogue> {
     let from: Vec<_> = from.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
     let mut unheard = Vec::new();
     let mut list = |described| list(client, &mut nodes, &from, described, &mut unheard);

@@ -117,7 +117,6 @@ fn take(
     let uncounted = confirm(client, kind, &mut saved, &mut observe).map_err(|error| {
         Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
     })?;
-    crate::saved::record_checkpoint(client, state);
     // These have nothing to mark, but keep the schedule too.
     let diskless = listing.disks.iter().filter(|(_, has_data)| !**has_data);
     let news = Job::Confirm { state, copies: saved.lasting_copies(), is_scheduled: kind == Kind::Scheduled };

@@ -3,14 +3,12 @@
 //! The nodes save what is left of such a table under another name, and as another table. That is no substitute for the whole
 //! one, so the checkpoints from before the loss stay until the damaged table has been dropped, or its copy renamed.
 
-use crate::restore::sources::Sources;
+use crate::schedule;
 use crate::uncounted::Listing;
-use crate::{salvage, schedule};
+use farline::Client;
 use farline::rpc::Rpc;
-use farline::{Client, Error, Result};
 use farline_protocol::model::damaged;
 use farline_protocol::model::job::StateId;
-use farline_protocol::wire::message::ClientMetadata;
 
 /// The checkpoints that are from before one of the cluster's tables last lost records. In doubt a checkpoint is among these.
 pub(crate) fn from_before(client: &mut Client, listing: &Listing) -> Vec<StateId> {
@@ -25,16 +23,4 @@ pub(crate) fn from_before(client: &mut Client, listing: &Listing) -> Vec<StateId
         nonces.iter().all(|&nonce| saved.iter().any(|it| it.nonce == nonce))
     };
     listing.confirmed().into_iter().filter(|&state| !nonces.is_empty() && !has_them_all(state)).collect()
-}
-
-/// Whoever restores a cluster that has lost records wants those back, or else must say so.
-pub(crate) fn refuse_as_remedy(description: &ClientMetadata, newest: &Sources) -> Result<()> {
-    match newest.tables.iter().find(|it| damaged::is_copy(&it.name)) {
-        Some(table) if !salvage::lost_records(description).is_empty() => Err(Error::Invalid(format!(
-            "the newest checkpoint, {}, was taken after a salvage, and lacks the lost records of {:?}: say which you want \
-             (--checkpoint); `farline checkpoint list` shows their tables",
-            newest.state, table.name
-        ))),
-        _ => Ok(()),
-    }
 }

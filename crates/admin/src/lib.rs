@@ -36,13 +36,13 @@ mod resume;
 mod resumer;
 mod safety;
 mod salvage;
-mod saved;
 mod scan;
 mod schedule;
 mod status;
 mod stop;
 mod surveyed;
 mod uncounted;
+mod will;
 
 pub use admittance::mismatch_of_tls;
 pub use catalogue::{Catalogue, Listed, checkpoints};
@@ -63,14 +63,13 @@ pub use recover::{Phase, Prospect, Recover, Recovered, await_comeback, prospect,
 pub use remnants::PerhapsOld;
 pub use repair::{Repair, StoreState, repair};
 pub use restore::table::{RestoreTable, restore_table};
-pub use restore::{NEWEST, Restore, Restored, begin_empty, restore};
+pub use restore::{Restore, Restored, begin_empty, restore};
 pub use resume::{Awaited, Stage, awaited, stage};
 pub use resumer::Resumer;
 pub use safety::{CheckpointStatus, Outage};
 pub use salvage::{
     Fate, Shortfall, StrandedShard, WAY_ON, salvage, salvage_into, shortfall, why_updates_wait,
 };
-pub use saved::{Restorable, has_nothing_to_restore, restorable};
 pub use schedule::take_scheduled_checkpoint;
 pub use status::{NodeStatus, Status, has_served, status};
 pub use stop::{Parting, Stopped, carry_out_will, is_stopped, parting, stop, stop_saving, withdraw};

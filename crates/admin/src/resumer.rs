@@ -116,15 +116,13 @@ fn resume(
             return Err(Error::Invalid("another restore has begun".into()));
         }
         let nodes = Vec::from_iter(client.description().map.members.iter().map(|member| member.address));
-        let Some(state) =
-            restore::sources::to_resume(client, &nodes, checkpoint.parse().map_err(Error::Failed)?)?
-        else {
+        if restore::sources::to_resume(client, &nodes, checkpoint.parse().map_err(Error::Failed)?)?.is_none()
+        {
             return Err(Error::Invalid(format!(
                 "the disks show that a cluster has run since checkpoint {checkpoint}, so it is not restored unasked"
             )));
-        };
-        let restore = Restore { checkpoint: Some(state.to_string()), ..Restore::default() };
-        restore::replace_tables(client, &restore, true, None, &others, &mut false, observe)
+        }
+        restore::replace_tables(client, &Restore::default(), true, None, &others, &mut false, observe)
     })
 }
 

@@ -14,8 +14,6 @@ use std::net::SocketAddr;
 pub struct CheckpointStatus {
     /// The name of the newest that is confirmed.
     pub last: Option<String>,
-    /// In an outage, one that the configuration store knows of, though no restarted node finds it on its disk.
-    pub away: Option<String>,
     /// When the `last` was taken.
     pub unix_milliseconds: Option<u64>,
     /// Whether the cluster took that one, or was restored from it.
@@ -59,7 +57,6 @@ impl CheckpointStatus {
         };
         CheckpointStatus {
             last: newest.map(|state| state.to_string()),
-            away: None,
             unix_milliseconds: informed().filter_map(|(_, saving)| saving.unix_milliseconds).min(),
             is_own: informed().any(|(_, saving)| saving.is_own),
             interval_seconds: sequencer

@@ -24,7 +24,8 @@ const ORDER_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What an operator can do where no salvage is possible.
 pub const WAY_ON: &str = "If none of the missing nodes can be brought back, start new ones and run \
-    `farline restore --force --checkpoint newest`. With no checkpoint, run `farline restore --force --empty`, \
+    `farline restore --force --checkpoint NAME`, with a name from `farline checkpoint list`. \
+    With no checkpoint, run `farline restore --force --empty`, \
     create the tables, and load the files with `farline load --by-id`.";
 
 /// What a cluster is waiting for, when some shard has no complete replica within reach.

@@ -8,7 +8,6 @@ use farline_config::{ClusterName, EtcdHealth};
 use farline_protocol::map::{COPIES, Cause, Configuration, Map, Member};
 use farline_protocol::model::activity::Lag;
 use farline_protocol::model::ids::{MemberIndex, ShardId};
-use farline_protocol::model::job::Saved;
 use farline_protocol::timing::SILENCE_LIMIT;
 use farline_protocol::wire::message::{ClientMetadata, Report, Request, Response};
 use serde::Serialize;
@@ -129,8 +128,6 @@ struct Survey {
     has_store_failed: bool,
     /// What the nodes have recorded in the store as wrong with it.
     store_trouble: Option<String>,
-    /// And what was saved last.
-    saved: Option<Saved>,
 }
 
 impl Survey {
@@ -216,7 +213,7 @@ impl Survey {
 
     /// Where two sets of nodes claim the store, this is the map of the set that answers.
     fn map_in(&mut self, configuration: &Configuration) -> Result<Arc<Map>> {
-        (self.store_trouble, self.saved) = (configuration.trouble(), configuration.saved);
+        self.store_trouble = configuration.trouble();
         let answers = |member: &Member| matches!(self.reports.get(&member.address), Some(Ok(Response::Reported(it))) if it.node == member.id);
         let mut maps = configuration.opened.iter().chain(&configuration.displaced).map(|it| &it.map);
         let map = maps.find(|map| map.members.iter().any(answers)).or(configuration.map());
@@ -309,9 +306,6 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
     // The advice would be to do without the records.
     if let Some(outage) = outage.as_ref().filter(|_| checkpoint.last.is_none()) {
         checkpoint.search_disks(client, &outage.restarted)?;
-        if let (None, Some(Saved::Checkpoint(state))) = (&checkpoint.last, survey.saved) {
-            checkpoint.away = Some(state.to_string());
-        }
     }
     let sequencers = reports[map.sequencer().index()].as_mut();
     let durability = sequencers.and_then(|report| report.durability.take()).map(|it| *it);

@@ -5,7 +5,7 @@ use crate::jobs::{self, Progress};
 use crate::restore::{bootstrap, endings, members};
 use crate::surveyed::{self, Surveyed};
 use crate::uncounted::Listing;
-use crate::{logs, resume, salvage, saved, schedule, status, uncounted};
+use crate::{logs, resume, salvage, schedule, status, uncounted, will};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
@@ -90,7 +90,7 @@ fn carry_out(
             let _ = order(&mut renewer, StopStep::Renew);
         }
     })?;
-    let (checkpoint, last @ Present { state: saved, .. }) = order(client, StopStep::Begin)
+    let (checkpoint, Present { state: saved, .. }) = order(client, StopStep::Begin)
         .map_err(Error::harmless)
         .and_then(|()| {
             is_in_log = may_use_log && logs::sync(client, observe).is_none() && can_use_log(client)?;
@@ -110,8 +110,8 @@ fn carry_out(
     let description = client.description();
     let ended = description.map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining);
     let bequest = bequest(description, &Vec::from_iter(ended.cloned()), checkpoint.as_ref());
-    let will = draw_up(description, attempt, Bequest { is_in_log, ..bequest }, last);
-    saved::record_will(client, will.clone());
+    let will = draw_up(description, attempt, Bequest { is_in_log, ..bequest });
+    will::record(client, will.clone());
     order(client, StopStep::Finish(saved.cut)).map_err(|error| match error {
         Error::Unknown { .. } => {
             Error::Partial(format!("all was saved, and the nodes may be ending: {error}"))
@@ -178,7 +178,6 @@ fn save(
                 "the redo logs may still have tables that were dropped: {holdup}"
             )));
         }
-        saved::record_no_tables(client, present);
         let note = Job::NoteNoTables(listing.displaced());
         jobs::try_jobs(client, "tidying", listing.disks.keys().map(|&node| (node, note.clone())), observe)?;
         return Ok((None, present));
@@ -238,7 +237,7 @@ fn require_no_rivals(client: &mut Client, cluster: &ClusterName) -> Result<()> {
         };
         let has_rivals =
             |stored: &Configuration| stored.displaced.iter().any(|it| !it.map.members.iter().all(is_gone));
-        saved::stored_if_at_hand(client).filter(has_rivals).and_then(|it| it.trouble())
+        will::stored_if_at_hand(client).filter(has_rivals).and_then(|it| it.trouble())
     } else {
         Some(
             "nodes that were passed over may still serve reads: start them again, or use `farline salvage` with \
@@ -318,22 +317,15 @@ fn draw_up(
     description: &ClientMetadata,
     attempt: JobId,
     bequest: Bequest,
-    present: Present,
 ) -> impl Fn(&Configuration) -> Will + Clone + use<> {
     let origin = Origin { cluster: description.map.cluster, history: description.map.history };
     let is_untouched = bequest.checkpoint.is_none() && resume::is_untouched(description);
     move |before| {
-        // The store may have been away until now.
-        let saved = match bequest.checkpoint {
-            Some(_) => bequest.saved(),
-            None if is_untouched || bequest.is_in_log => before.saved,
-            None => saved::once_emptied(before.saved, present),
-        };
         // A cluster that is stopped before it has been restored passes on what it was left.
         let inherited = before.stopped.clone().filter(|it| is_untouched && it.checkpoint.is_some());
         let bequest = inherited.unwrap_or(bequest.clone());
         let is_for_restore = bequest.checkpoint.is_some() || (is_untouched && before.is_for_restore);
-        Will { attempt, origin, is_final: false, bequest, is_for_restore, saved }
+        Will { attempt, origin, is_final: false, bequest, is_for_restore }
     }
 }
 

@@ -27,7 +27,11 @@ pub fn explain(
         "unless a restore is running, this brings them back, and with only --empty it does without them:\n  \
          farline restore --cluster {}{}",
         quoted(cluster),
-        if checkpoint.is_some() { "" } else { " --checkpoint newest" }
+        match checkpoint.as_ref().filter(|_| other.is_none()) {
+            Some(_) => String::new(),
+            None =>
+                format!(" --checkpoint {}", last_on_disk.max(checkpoint.as_ref()).map_or("NAME", |it| it)),
+        }
     ));
     lines.join("\n")
 }

@@ -23,7 +23,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     // No cluster is no error, so that a script may call this in any state.
     match directory.tear_down(arguments.discard_checkpoints)? {
         Some(nodes) if !directory.checkpoints()?.is_empty() => println!(
-            "stopped {nodes} nodes and kept the checkpoints at {}: `farline up` and `farline restore --checkpoint newest` \
+            "stopped {nodes} nodes and kept the checkpoints at {}: `farline up` and `farline restore --checkpoint NAME` \
              bring one back, and `farline down --discard-checkpoints` removes them",
             path.display()
         ),

@@ -16,7 +16,7 @@ use crate::{checkpoint, exit, progress};
 pub struct Arguments {
     #[command(flatten)]
     reporting: Reporting,
-    /// Only this table, from a checkpoint that has it. The other tables stay as they are, and in use
+    /// Only this table. The other tables stay as they are, and in use
     #[arg(long, value_name = "NAME", conflicts_with_all = ["nodes", "confirm_ended"])]
     table: Option<String>,
     // It is off because it does without the records. Give it when there is no checkpoint, or none is wanted. It has no gain to
@@ -30,7 +30,7 @@ pub struct Arguments {
     // This and the next two are for a restore that cannot go the usual way: no stop has proven which checkpoint is the
     // last, or machines are gone. They are unset because each settles for less, which only an operator may decide. They have
     // no gain to measure (journal/checkpoints.md).
-    /// Which checkpoint, or `newest` for the newest that the nodes find [default: that of the stop before this cluster]
+    /// Which checkpoint, as `farline checkpoint list` names it [default: that of the stop before this cluster]
     #[arg(long, value_name = "NAME")]
     checkpoint: Option<String>,
     /// Copies of the data directories of machines that are gone, each on any node's machine
@@ -76,16 +76,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     if let ClusterName::Directory(path) = cluster {
         // It may have had more nodes before.
-        let is_named = checkpoint.as_deref().is_some_and(|it| it != farline_admin::NEWEST);
         let mut directories = ClusterDirectory::new(path).data_directories()?;
-        // One that cannot be listed might have a newer checkpoint, which matters only if none is named.
-        directories.retain(|directory| !is_named || farline_node::confirmed_checkpoints(directory).is_ok());
-        let is_bare = |directory: &PathBuf| {
-            farline_node::confirmed_checkpoints(directory).is_ok_and(|it| it.count() == 0)
-        };
-        if !(from.is_empty() && directories.iter().all(is_bare)) {
-            from.extend(directories);
-        }
+        directories.retain(|directory| farline_node::confirmed_checkpoints(directory).is_ok());
+        from.extend(directories);
     }
     let restored = if let Some(table) = table {
         exit::explain_any_signal("run it again, or drop any table whose name begins with unfinished-table-")?;
@@ -105,7 +98,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     for table in restored.tables.iter().filter(|it| farline_admin::is_damaged_copy(it)) {
         eprintln!(
             "farline: table {table:?} is what a salvage had left, with zeros for the lost records; \
-             `farline restore --checkpoint newest --table` with its former name brings it back as it was last saved whole"
+             `farline restore --table` with its former name and an earlier --checkpoint brings it back whole"
         );
     }
     reporting.print(&restored, |restored| {

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use farline_admin::{CheckpointStatus, NEWEST, Outage, Restorable};
-use farline_config::ClusterName;
+use farline_admin::{CheckpointStatus, Outage};
 use indicatif::HumanDuration;
 
 use crate::checkpoint::age;
@@ -52,13 +51,7 @@ pub fn explain(
     }
     let options = format!("{} --confirm-ended", if count == all { "" } else { " --force" });
     let salvage = format!("farline salvage --cluster {}", quoted(cluster));
-    let once_mounted = |name| {
-        let command = format!("farline restore --cluster {} --checkpoint {name}{options}", quoted(cluster));
-        format!(
-            "mount or copy back the disks with checkpoint {name}, which these nodes do not find, and run:\n  {command}"
-        )
-    };
-    match restoring(checkpoint, cluster, NEWEST, &options).or(checkpoint.away.as_ref().map(once_mounted)) {
+    match restoring(checkpoint, cluster, &options) {
         Some(restoring) => {
             lines.extend(
                 (*survivors > 0).then(|| format!("`{salvage}` shows how to go on without the lost records")),
@@ -66,7 +59,7 @@ pub fn explain(
             lines.push(format!("once you are sure that the old processes have ended, {restoring}"));
         }
         None if *survivors == 0 => lines.push(format!(
-            "these nodes have no checkpoint, so once you are sure that the old processes have ended, this begins again \
+            "these nodes find no checkpoint, so if no disk with one is away, and the old processes have ended, this begins again \
              with no tables:\n  farline restore --cluster {} --empty{options}",
             quoted(cluster)
         )),
@@ -77,21 +70,18 @@ pub fn explain(
     lines.join("\n")
 }
 
-/// The end of a sentence, and the command that restores the last checkpoint by this `name`.
-fn restoring(checkpoint: &CheckpointStatus, cluster: &str, name: &str, options: &str) -> Option<String> {
-    let age = age(checkpoint.unix_milliseconds?);
+/// The end of a sentence, and the command that restores the last checkpoint which the nodes have.
+fn restoring(checkpoint: &CheckpointStatus, cluster: &str, options: &str) -> Option<String> {
+    let (name, age) = (checkpoint.last.as_ref()?, age(checkpoint.unix_milliseconds?));
     let command = format!("farline restore --cluster {} --checkpoint {name}{options}", quoted(cluster));
-    Some(format!("this brings back the checkpoint {age}:\n  {command}"))
+    Some(format!(
+        "this brings back the checkpoint {age}, which is the last that these nodes find:\n  {command}"
+    ))
 }
 
-/// The same for a cluster that has begun anew with no tables, unless it has nothing to bring back. `shown` names it.
-pub fn offer(checkpoint: &CheckpointStatus, cluster: &ClusterName, shown: &str) -> Option<String> {
-    let name = checkpoint.last.as_ref().filter(|_| !checkpoint.is_own)?;
-    match farline_admin::restorable(cluster, name) {
-        Restorable::Plainly => restoring(checkpoint, shown, NEWEST, ""),
-        Restorable::IfNamed => restoring(checkpoint, shown, name, ""),
-        Restorable::Dropped => None,
-    }
+/// The same for a cluster that has begun anew with no tables.
+pub fn offer(checkpoint: &CheckpointStatus, cluster: &str) -> Option<String> {
+    restoring(checkpoint, cluster, "").filter(|_| !checkpoint.is_own)
 }
 
 /// As one word for a shell.

@@ -71,8 +71,8 @@ pub fn run(arguments: Reporting) -> Result<()> {
             let awaited = farline_admin::awaited(&mut client)?;
             client.set_timeout(RUNS_TIMEOUT);
             let runs = Run::list(&mut client);
-            let (status, name) = (if is_current { status } else { survey()? }, arguments.cluster.required()?);
-            let offer = || safety::offer(&status.checkpoint, name, &cluster);
+            let status = if is_current { status } else { survey()? };
+            let offer = || safety::offer(&status.checkpoint, &cluster);
             let offer = client.description().tables.is_empty().then(offer).flatten();
             return print(status, runs, awaited, offer);
         }

@@ -47,19 +47,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         bail!("the nodes are running, but {advice}");
     }
     println!("{nodes} nodes are serving at {0}; `farline down --cluster {0}` stops them", cluster.name());
-    if !ClusterDirectory::new(cluster.name().as_ref()).checkpoints()?.is_empty()
-        && has_no_tables(cluster.name())
-        && !farline_admin::has_nothing_to_restore(&cluster.name().parse()?)
-    {
-        println!(
-            "it has no tables; `farline restore --cluster {} --checkpoint newest` brings back its checkpoint",
-            cluster.name()
-        );
+    if let Some(offer) = offer(cluster.name()) {
+        println!("it has no tables; {offer}");
     }
     cluster.detach();
     Ok(())
 }
 
-fn has_no_tables(cluster: &str) -> bool {
-    farline::Client::connect(cluster).is_ok_and(|client| client.description().tables.is_empty())
+fn offer(cluster: &str) -> Option<String> {
+    let last = ClusterDirectory::new(cluster.as_ref()).checkpoints().ok()?.pop_last()?;
+    let is_empty = farline::Client::connect(cluster).ok()?.description().tables.is_empty();
+    is_empty.then(|| {
+        format!("`farline restore --cluster {cluster} --checkpoint {last}` brings back its last checkpoint")
+    })
 }

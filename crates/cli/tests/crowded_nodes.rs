@@ -111,6 +111,6 @@ fn a_restore_goes_on_with_the_loaders_that_it_can_start() {
     succeed(&mut farline("checkpoint"));
 
     std::fs::write(sandbox.path("scarce"), "").unwrap();
-    succeed(&mut farline("restore --checkpoint newest --force"));
+    succeed(&mut farline("restore --checkpoint LAST --force"));
     assert!(succeed(&mut farline("get kept 7")).contains("label=42"));
 }

@@ -77,7 +77,7 @@ fn a_cluster_that_is_moved_keeps_its_own_map_and_checkpoints_though_another_take
     let name = sandbox.path("moved").to_str().unwrap().to_owned();
     signal(common::map(&name).members[0].pid, Signal::KILL);
     wait_until("its own store has the next map", || common::map(&name).members.len() == 3);
-    moved("restore --checkpoint newest --force");
+    moved("restore --checkpoint LAST --force");
     assert!(moved("get kept 7").contains("label=42"));
 }
 

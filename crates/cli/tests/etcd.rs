@@ -74,7 +74,7 @@ fn three_nodes_find_each_other_through_etcd_serve_and_are_restored() {
     };
     nodes.into_iter().for_each(kill);
     let nodes = ["a", "d", "e"].map(start);
-    succeed(&mut farline("restore --checkpoint newest"));
+    succeed(&mut farline("restore --checkpoint LAST"));
     assert!(succeed(client.env(RESTORED_VARIABLE, "yes")).contains("1 passed"));
     nodes.into_iter().for_each(kill);
 }

@@ -133,7 +133,7 @@ fn a_checkpoint_comes_back_as_down_says_though_a_file_has_been_put_beside_it() {
     let run = |words: &str| drop(succeed(&mut sandbox.farline(&format!("{words} --cluster lab"))));
     ["up --nodes 3", "table create kept --records 1 value:u64", "checkpoint"].into_iter().for_each(run);
     fs::write(sandbox.path("lab/notes"), "mine").unwrap();
-    ["down", "up --nodes 3", "restore --checkpoint newest", "get kept 0", "down --discard-checkpoints"]
+    ["down", "up --nodes 3", "restore --checkpoint LAST", "get kept 0", "down --discard-checkpoints"]
         .into_iter()
         .for_each(run);
     assert_eq!(count_files(&sandbox.path("lab")), 1);
@@ -258,7 +258,7 @@ fn down_removes_no_checkpoint_of_another_clusters_node() {
     fs::copy(sandbox.path("lab/farline-cluster"), sandbox.path("copy/farline-cluster")).unwrap();
     std::os::unix::fs::symlink(sandbox.path("lab/data"), sandbox.path("copy/data")).unwrap();
     fail(&mut sandbox.farline("down --discard-checkpoints --cluster copy"), "a node is using");
-    succeed(&mut sandbox.farline("restore --checkpoint newest --force --cluster lab"));
+    succeed(&mut sandbox.farline("restore --checkpoint LAST --force --cluster lab"));
 }
 
 #[test]

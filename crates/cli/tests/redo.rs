@@ -361,12 +361,12 @@ fn a_restore_leaves_alone_the_logs_of_a_local_cluster_that_waits_for_an_operator
     cut_power(&sandbox);
     fs::remove_dir_all(sandbox.path("c/data/node-1/redo")).unwrap();
     let advice = String::from_utf8(farline("up --nodes 4").output().unwrap().stderr).unwrap();
-    for restore in ["restore --checkpoint newest --confirm-ended", "restore --empty"] {
+    for restore in ["restore --checkpoint LAST --confirm-ended", "restore --empty"] {
         fail(&mut farline(restore), "redo logs may have later updates");
     }
     succeed(&mut sandbox.farline(advice.split_once("\n  farline ").expect(&advice).1.trim()));
     assert_eq!(run("get t 7").trim(), "7: a=5");
-    run("restore --checkpoint newest --force");
+    run("restore --checkpoint LAST --force");
     assert_eq!(run("get t 7").trim(), "7: a=0");
     run("down --discard-checkpoints");
 }
@@ -436,7 +436,7 @@ fn logs_from_before_a_time_without_any_do_not_come_back_by_themselves() {
     fs::remove_dir_all(sandbox.path("c/register")).unwrap();
     fail(&mut farline("up --nodes 3"), "has later updates than the redo logs");
     fail(&mut farline("recover"), "has later updates than the redo logs");
-    for arguments in ["down", "up --nodes 3", "restore --checkpoint newest"] {
+    for arguments in ["down", "up --nodes 3", "restore --checkpoint LAST"] {
         succeed(&mut farline(arguments));
     }
     assert_eq!(succeed(&mut farline("get t 7")).trim(), "7: a=2");
@@ -543,7 +543,7 @@ fn a_restore_leaves_alone_the_logs_of_a_later_cluster_than_the_store_names() {
     wait_until("status says what to do", || {
         String::from_utf8(farline("status").output().unwrap().stdout).unwrap().contains("empty the store")
     });
-    fail(&mut farline("restore --checkpoint newest --confirm-ended"), "redo logs may have later updates");
+    fail(&mut farline("restore --checkpoint LAST --confirm-ended"), "redo logs may have later updates");
     cut_power(&sandbox);
     fs::remove_dir_all(&store).unwrap();
     start();
@@ -604,7 +604,7 @@ fn a_local_cluster_is_stopped_into_a_checkpoint_and_down_removes_its_logs() {
     }
     assert!(!sandbox.path("c/data/node-0/redo").exists());
     run("up --nodes 3");
-    run("restore --checkpoint newest");
+    run("restore --checkpoint LAST");
     assert_eq!(run("get t 7").trim(), "7: a=5");
     run("down --discard-checkpoints");
     sandbox.assert_empty();

@@ -80,7 +80,7 @@ fn a_configuration_store_of_another_version_is_refused_and_left_alone() {
         "fabric {FABRIC} and protocol 999, and this build speaks fabric {FABRIC} and protocol {PROTOCOL}"
     );
     fail(&mut sandbox.farline("status --cluster lab"), &both);
-    fail(&mut sandbox.farline("restore --checkpoint newest --cluster lab"), &both);
+    fail(&mut sandbox.farline("restore --cluster lab"), &both);
 
     let mut node = sandbox.farline("node --cluster lab").stderr(Stdio::piped()).spawn().unwrap();
     wait_until("the node gives up", || node.try_wait().unwrap().is_some());
@@ -178,7 +178,7 @@ fn a_checkpoint_of_another_format_is_not_called_damaged() {
     let table = client.open_table("kept").unwrap();
     client.drop_table(&table).unwrap();
     fail(
-        &mut sandbox.farline("restore --checkpoint newest --cluster lab"),
+        &mut sandbox.farline("restore --checkpoint LAST --cluster lab"),
         "is in format 999, and this build reads format 1",
     );
 }

@@ -129,8 +129,7 @@ impl Cluster {
             command.args(["--listen", &self.address(machine)]);
         }
         command.args(["--machine", &machine_name(machine)]).args(&self.node_options);
-        // A run ends with what a checkpoint brings back.
-        command.arg("--data").arg(self.disk(machine)).arg("--redo=off");
+        command.arg("--data").arg(self.disk(machine));
         command
     }
 

@@ -167,16 +167,16 @@ impl Local {
         let last_checkpoint = last_checkpoint?;
         audited?;
 
-        if self.salvage.is_some() {
-            cluster.farline(&["restore", "--checkpoint=newest", "--force"])?;
-        } else {
+        let listed = farline_admin::checkpoints(&cluster.name, &[])?.checkpoints;
+        let name = &listed.first().context("there is no checkpoint")?.name;
+        if self.salvage.is_none() {
             cluster.signal(Program::Node, &(0..cluster.machines()).collect::<Vec<_>>(), Signal::KILL)?;
             // A checkpoint is on three machines, so two may lose their disks as well.
             (0..2).try_for_each(|machine| fs::remove_dir_all(cluster.disk(machine)))?;
             cluster.start_all(Program::Node)?;
             cluster.await_gates()?;
-            cluster.farline(&["restore", "--checkpoint=newest"])?;
         }
+        cluster.farline(&["restore", "--checkpoint", name, "--force"])?;
         audit::run(&cluster.name, &self.directory, heading(Role::Restored), Some(last_checkpoint))
     }
 

@@ -77,7 +77,7 @@ impl ClusterDirectory {
         // The checkpoints stay, and so does the store's word on which of them is the last, and on which logs are outdated.
         let store = || ClusterName::Directory(self.path.clone()).config_store();
         let _there_may_be_no_store = crate::carry_out_will(&ClusterName::Directory(self.path.clone()));
-        let Configuration { saved, stopped, opened, given_up, .. } =
+        let Configuration { stopped, opened, given_up, .. } =
             read_configuration(&mut store()).unwrap_or_default().1;
         let stopped = stopped.filter(|it| opened.is_none() && !it.is_in_log);
         if marked {
@@ -87,12 +87,8 @@ impl ClusterDirectory {
         }
         record_place(&self.path)?;
         ClusterName::Directory(self.path.clone()).create_secret()?;
-        if saved.is_some() || !given_up.is_empty() {
-            swap(
-                &mut store(),
-                None,
-                &Configuration { saved, stopped, given_up, ..Configuration::default() },
-            )?;
+        if stopped.is_some() || !given_up.is_empty() {
+            swap(&mut store(), None, &Configuration { stopped, given_up, ..Configuration::default() })?;
         }
         // A directory that was there before may be open to others.
         for folder in [LOGS, PROCESSES] {

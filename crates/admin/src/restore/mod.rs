@@ -5,9 +5,9 @@
 //! names, and take their real ones in another cut.
 
 pub(crate) mod bootstrap;
-mod choice;
 mod empty;
 pub(crate) mod endings;
+mod last_stop;
 pub(crate) mod members;
 mod outage;
 mod reservation;
@@ -15,19 +15,17 @@ pub(crate) mod sources;
 pub(crate) mod table;
 
 pub(crate) use bootstrap::{read_configuration, swap};
-pub use choice::NEWEST;
 pub use empty::begin_empty;
 
 use crate::jobs::{self, Progress};
-use crate::{damaged, logs, saved, schedule, surveyed};
-use choice::Known;
+use crate::{logs, schedule, surveyed};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
-use farline_config::{ClusterName, ConfigStore};
+use farline_config::ClusterName;
 use farline_protocol::map::COPIES;
 use farline_protocol::model::job::{Job, Part, RESERVATION_LEASE, RestoreCommand, StateId};
 use farline_protocol::model::table::TableSpec;
-use farline_protocol::wire::message::{ClientMetadata, Command};
+use farline_protocol::wire::message::Command;
 use reservation::Reservation;
 use serde::Serialize;
 use sources::{Sources, Wanted};
@@ -39,7 +37,7 @@ use std::time::Instant;
 /// What to restore, and how.
 #[derive(Clone, Debug, Default)]
 pub struct Restore {
-    /// The checkpoint's name, or [`NEWEST`]. With neither, only the checkpoint of the stop before this cluster is taken.
+    /// The checkpoint's name. Without one, only the checkpoint of the stop before this cluster is taken.
     pub checkpoint: Option<String>,
     /// Copies of other nodes' data directories. Each node looks for these paths on its own machine.
     pub from: Vec<PathBuf>,
@@ -52,12 +50,6 @@ pub struct Restore {
     /// like those of other machines with the same addresses. Should it be untrue, the old records are lost, and clients beside
     /// them may go on with those for a while.
     pub confirm_ended: bool,
-}
-
-impl Restore {
-    fn wanted(&self, store: &mut ConfigStore, serving: Option<&ClientMetadata>) -> Result<Wanted<'static>> {
-        Ok(Wanted { known: Known::read(store, serving), ..Wanted::of(self.checkpoint.as_deref())? })
-    }
 }
 
 /// What has been restored.
@@ -118,8 +110,7 @@ pub(crate) fn replace_tables(
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
-    let mut wanted = restore.wanted(&mut client.config_store(), Some(client.description()))?;
-    wanted.takes_its_equal |= is_unasked;
+    let wanted = Wanted::of(restore.checkpoint.as_deref(), Some(client))?;
     // This only saves the work of checking. The cut that would drop the tables decides.
     let is_live = |name: &&str| !restore.force && !name.starts_with(RestoreCommand::PREFIX);
     if let Some(name) = client.description().tables.iter().map(|table| table.spec.name.as_str()).find(is_live)
@@ -143,9 +134,6 @@ pub(crate) fn replace_tables(
                 sources => checked = Some(sources),
             }
         };
-        if wanted.named.is_none() {
-            damaged::refuse_as_remedy(client.description(), &sources)?;
-        }
         observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
         // A command that stands still renews nothing. The rest of the lease is for the order.
         if reserved.elapsed() > RESERVATION_LEASE * 2 / 3 {
@@ -182,11 +170,7 @@ fn fill(
     client.await_touched_memory();
 
     load(client, std::mem::take(&mut sources.parts), &passing, observe)?;
-    // The next checkpoint is to replace these notes, and none can be taken before the next command.
-    let forgetting = sources.noted_on.iter().map(|&node| (node, Job::ForgetSequel(sources.state)));
-    jobs::try_jobs(client, "tidying", forgetting, observe)?;
     client.command(Command::Restored(sources.state, names))?;
-    saved::record_restore(client, sources.state);
     // Until the logs have the tables, a power cut would bring back half a restore, which must be run again.
     Ok(Restored { log_holdup: logs::sync(client, observe), ..sources.into() })
 }
@@ -245,7 +229,7 @@ fn serving_cluster(
         Ok(Target { client, is_new, checked, others })
     };
     let (wanted, (_, first)) =
-        (restore.wanted(&mut config_store, None)?, read_configuration(&mut config_store)?);
+        (Wanted::of(restore.checkpoint.as_deref(), None)?, read_configuration(&mut config_store)?);
     let mut outage = outage::find(&name, restore)?;
     while let Some(found) = outage {
         if surveyed::forerunner(&found.stored) != surveyed::forerunner(&first) {
@@ -265,21 +249,14 @@ fn serving_cluster(
             Err(error) => return Err(error),
         }
     }
-    if first.map().is_some() {
-        // A cluster that has come back meanwhile is not the one that the command was meant to give up.
-        let now = read_configuration(&mut config_store)?.1;
-        return connect(surveyed::forerunner(&now) != surveyed::forerunner(&first), None, Vec::new());
+    let ((_, now), forerunner) = (read_configuration(&mut config_store)?, surveyed::forerunner(&first));
+    // A cluster that has come back from the logs has the very tables that the command was meant to give up.
+    let is_continued = now.map().is_some_and(|map| map.has_come_back() && !now.is_for_restore)
+        && surveyed::forerunner(&now) == first.map().map(|map| map.cluster).or(forerunner);
+    if first.map().is_some() || is_continued {
+        return connect(!is_continued && surveyed::forerunner(&now) != forerunner, None, Vec::new());
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
-    let has_come_back = read_configuration(&mut config_store)?.1.map().is_some_and(|map| map.has_come_back());
-    if !has_come_back {
-        bootstrap::await_founders(
-            &mut config_store,
-            surveyed::forerunner(&first),
-            restore.nodes,
-            true,
-            has_changed,
-        )?;
-    }
+    bootstrap::await_founders(&mut config_store, forerunner, restore.nodes, true, has_changed)?;
     connect(true, None, Vec::new())
 }

@@ -1,12 +1,12 @@
-//! Chooses a checkpoint, and for each of its shards a copy that matches its checksums.
+//! Finds for each shard of a checkpoint a copy that matches its checksums.
 
-use super::choice::{Found, Known, NEWEST, names, unproven};
+use super::last_stop::{self, Found, names};
 use super::members;
 use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::model::ids::ShardId;
-use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, Present, StateId};
+use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, StateId};
 use farline_protocol::model::listing::listed;
 use farline_protocol::model::table::TableSpec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +15,8 @@ use std::path::{Path, PathBuf};
 
 /// How many damaged files an error lists.
 const DAMAGE_SHOWN_MAX: usize = 6;
+
+const LIST: &str = "`farline checkpoint list` shows their ages and tables";
 
 /// One copy of a shard: the node that can read it, and the folder.
 type Copy<'a> = (SocketAddr, &'a Path);
@@ -29,101 +31,85 @@ pub struct Sources {
     pub damage: BTreeSet<String>,
     /// The other confirmed checkpoints.
     pub others: Vec<StateId>,
-    /// The nodes that have found a note of what was saved after it.
-    pub noted_on: BTreeSet<SocketAddr>,
 }
 
 /// What is asked for.
 #[derive(Clone, Copy, Default)]
 pub struct Wanted<'a> {
-    /// The checkpoint, if not the newest.
+    /// The checkpoint, if one is named.
     pub named: Option<StateId>,
-    /// Whether the newest will do, though it is not proven to be the last.
-    pub settles_for_newest: bool,
-    /// Whether another checkpoint will do in place of the named one, if it is proven to have the same records.
-    pub takes_its_equal: bool,
+    /// Otherwise that which a stop has [left](super::last_stop::left_to) to the cluster, or any with the same records.
+    pub stop: Option<StateId>,
     /// The table, if not all.
     pub table: Option<&'a str>,
-    /// The checkpoints that are known not to have that.
-    pub lacking: &'a [StateId],
-    /// What the configuration store says that it should find.
-    pub known: Known,
 }
 
 impl Wanted<'_> {
-    /// What an operator means by this `checkpoint`, or by naming none.
-    pub fn of(checkpoint: Option<&str>) -> Result<Wanted<'static>> {
+    /// What an operator means by this `checkpoint`, or by naming none, given the cluster's `client` if it serves.
+    pub fn of(checkpoint: Option<&str>, client: Option<&mut Client>) -> Result<Wanted<'static>> {
         let named =
-            checkpoint.filter(|&it| it != NEWEST).map(str::parse).transpose().map_err(Error::Invalid)?;
-        let (settles_for_newest, takes_its_equal) = (checkpoint.is_some(), named.is_none());
-        Ok(Wanted { named, settles_for_newest, takes_its_equal, ..Wanted::default() })
+            checkpoint.map(str::parse).transpose().map_err(|it| Error::Invalid(format!("{it}; {LIST}")))?;
+        let client = client.filter(|_| named.is_none());
+        let stop = client.and_then(|it| last_stop::left_to(it.description(), &mut it.config_store()));
+        Ok(Wanted { named, stop, table: None })
     }
 }
 
-/// Looks on the disks of `nodes`. What has been `checked` before will do, if it is still the one to choose and is there.
+/// Looks on the disks of `nodes`. What has been `checked` before will do, if it is still there.
 pub fn find(
     client: &mut Client,
     nodes: &[SocketAddr],
-    mut wanted: Wanted<'_>,
+    wanted: Wanted<'_>,
     from: &[PathBuf],
     mut checked: Option<Sources>,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Sources> {
-    let mut first_failure = None;
-    loop {
-        let mut equal = None;
-        match (find_one(client, nodes, wanted, from, &mut checked, &mut equal, observe), equal) {
-            (Err(failure @ Error::Failed(_)), Some(equal)) if wanted.takes_its_equal => {
-                first_failure.get_or_insert(failure);
-                wanted.named = Some(equal);
-            }
-            (found, _) => return found.map_err(|failure| first_failure.unwrap_or(failure)),
+    let mut candidates = Vec::from_iter(wanted.named);
+    let mut failure = None;
+    if candidates.is_empty() {
+        let Listed { folders, .. } = list(client, nodes, from, None, &mut BTreeSet::new(), observe)?;
+        candidates.extend(wanted.stop.into_iter().flat_map(|stop| Found(&folders).of_stop(stop)));
+        if candidates.is_empty() {
+            return Err(Error::Invalid(format!(
+                "say which checkpoint to restore (--checkpoint), since no stop has left this cluster one that is known to be \
+                 the last; the nodes have found {}, and {LIST}",
+                names(&Found(&folders).confirmed())
+            )));
         }
     }
+    for state in candidates {
+        match find_one(client, nodes, (state, wanted.table), from, &mut checked, observe) {
+            Err(error @ Error::Failed(_)) => _ = failure.get_or_insert(error),
+            found => return found,
+        }
+    }
+    Err(failure.expect("one has been tried"))
 }
 
-/// It sets `equal` to the next checkpoint that is proven to have the same records as the one that it has chosen.
 fn find_one(
     client: &mut Client,
     nodes: &[SocketAddr],
-    Wanted { named: wanted, settles_for_newest, table, lacking, known, .. }: Wanted<'_>,
+    (state, table): (StateId, Option<&str>),
     from: &[PathBuf],
     checked: &mut Option<Sources>,
-    equal: &mut Option<StateId>,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Sources> {
     let mut damage = BTreeSet::new();
-    // A list has the tables of one checkpoint, so it may take one list to choose, and another to learn those.
-    let mut described = wanted.or(checked.as_ref().map(|checked| checked.state));
-    let (mut folders, confirmed, state) = loop {
-        let Listed { folders, level_off, present } =
-            list(client, nodes, from, described, wanted.is_some(), &mut damage, observe)?;
-        let mut confirmed = Found(&folders).confirmed();
-        // The only node with its mark may have gone since, which must not lead to an older one.
-        confirmed.extend(described.filter(|_| wanted.is_none()));
-        confirmed.extend(checked.as_ref().map(|checked| checked.state));
-        let mut eligible = confirmed.clone();
-        eligible.retain(|state| wanted.is_some() || !lacking.contains(state));
-        if let Some(table) = table.filter(|_| eligible.is_empty()) {
-            return Err(Error::Failed(format!("no checkpoint has a table {table:?}")));
-        }
-        let state =
-            wanted.map_or_else(|| Found(&folders).choose(&eligible, known, present, table.is_some()), Ok)?;
-        if let Some(path) = level_off.filter(|_| wanted.is_none()) {
-            return Err(wrong_path(&path));
-        }
-        let proven = known.proven(Found(&folders));
-        if wanted.is_none() && !settles_for_newest && !proven.contains(&state) {
-            return Err(unproven(state, &confirmed));
-        }
-        *equal = proven.into_iter().skip_while(|&it| it != state).nth(1);
-        if !eligible.contains(&state) {
-            return Err(Error::Failed(format!("no node has checkpoint {state}, only {}", names(&eligible))));
-        }
-        if described.replace(state) == Some(state) {
-            break (folders, confirmed, state);
-        }
-    };
+    let Listed { mut folders, level_off } = list(client, nodes, from, Some(state), &mut damage, observe)?;
+    let mut confirmed = Found(&folders).confirmed();
+    // The only node with its mark may have gone since.
+    confirmed.extend(checked.as_ref().map(|checked| checked.state));
+    if !confirmed.contains(&state) {
+        let unheard =
+            String::from_iter(damage.iter().take(DAMAGE_SHOWN_MAX).map(|line| format!("\n  {line}")));
+        return Err(level_off.map_or_else(
+            || Error::Failed(format!(
+                "no node has checkpoint {state}, only {}: mount its disks, or name copies of them (--from){unheard}",
+                names(&confirmed)
+            )),
+            |path| wrong_path(&path),
+        ));
+    }
     // Once the tables have gone, a node that is draining has nothing left to hand over, and ends before it has loaded.
     let owners = folders.iter().filter(|(_, folder)| folder.state == state).map(|&(address, _)| address);
     let owners = members::answering(client, BTreeSet::from_iter(owners));
@@ -137,7 +123,6 @@ fn find_one(
     if let Some(checked) = checked.take_if(|it| it.state == state && it.parts.iter().all(is_there)) {
         return Ok(checked);
     }
-    // An older checkpoint is never taken in its place unasked.
     let refuse = |lack: String, damage: &BTreeSet<String>| {
         let shown: String = damage.iter().take(DAMAGE_SHOWN_MAX).map(|line| format!("\n  {line}")).collect();
         let others = if confirmed.len() > 1 {
@@ -210,9 +195,7 @@ fn find_one(
     }
     let others = confirmed.into_iter().filter(|&other| other != state).collect();
     let is_scheduled = folders.iter().any(|(_, it)| it.state == state && it.is_scheduled);
-    let is_noted = |it: &Folder| it.state == state && it.sequel.is_some();
     Ok(Sources {
-        noted_on: folders.iter().filter(|(_, it)| is_noted(it)).map(|&(address, _)| address).collect(),
         unix_milliseconds: crate::catalogue::time_of(state, folders.iter().map(|(_, it)| it)),
         is_scheduled,
         state,
@@ -225,7 +208,7 @@ fn find_one(
 
 /// The checkpoint that has the records of a `stop`, unless the disks of `nodes` show that another cluster has gone on from it.
 pub fn to_resume(client: &mut Client, nodes: &[SocketAddr], stop: StateId) -> Result<Option<StateId>> {
-    let Listed { folders, .. } = list(client, nodes, &[], None, true, &mut BTreeSet::new(), &mut |_| {})?;
+    let Listed { folders, .. } = list(client, nodes, &[], None, &mut BTreeSet::new(), &mut |_| {})?;
     Ok(Found(&folders).of_stop(stop).first().copied())
 }
 
@@ -243,8 +226,6 @@ struct Listed {
     folders: Vec<(SocketAddr, Folder)>,
     /// A path that is a level above or below some checkpoints.
     level_off: Option<PathBuf>,
-    /// The latest state that a node has.
-    present: Option<Present>,
 }
 
 fn wrong_path(path: &Path) -> Error {
@@ -254,15 +235,12 @@ fn wrong_path(path: &Path) -> Error {
     ))
 }
 
-/// The folders that `nodes` find. One that does not say is noted in `damage`. An active member may have the only mark of
-/// the newest checkpoint, so it is done without only if the checkpoint `is_named`. So is any node that has tried and failed,
-/// since what it could not look at may be in `from`.
+/// The folders that `nodes` find. One that does not say is noted in `damage`.
 fn list(
     client: &mut Client,
     nodes: &[SocketAddr],
     from: &[PathBuf],
     described: Option<StateId>,
-    is_named: bool,
     damage: &mut BTreeSet<String>,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Listed> {
@@ -273,43 +251,22 @@ fn list(
     let jobs = nodes.iter().map(|&address| (address, Job::List { others: from.clone(), described }));
     let (mut found, mut unseen, mut level_off) = (Vec::new(), from.clone(), None);
     let results = jobs::try_jobs(client, "listing", jobs, observe)?;
-    // Where no map serves, every node that is asked is to found the next.
-    let is_active =
-        |address| client.description_or_addresses().ok().is_none_or(|it| jobs::is_active(&it.map, address));
-    let is_needed = |address| results.failed.contains(&address) || is_active(address);
-    let missed = results.absent.iter().find(|&&(address, _)| is_needed(address)).cloned();
+    let missed = results.absent.first().map(|(_, reason)| reason.clone());
     damage.extend(results.absent.into_iter().map(|(_, reason)| reason));
-    let mut presents = Vec::new();
     for (address, result) in results.finished {
-        let JobResult::Listed { folders, directories, level_off: wrong, present, .. } = result else {
+        let JobResult::Listed { folders, directories, level_off: wrong, .. } = result else {
             return Err(jobs::unexpected(result));
         };
         found.extend(folders.into_iter().map(|folder| (address, folder)));
         level_off = level_off.or(wrong);
-        presents.extend(present);
         unseen.retain(|path| !directories.contains(path));
     }
-    let is_in_a_copy = |(_, folder): &(SocketAddr, Folder)| folder.is_in_others;
-    match (missed, unseen.first()) {
-        (Some((_, reason)), _) if !is_named => Err(Error::Failed(format!(
-            "a node has not said which checkpoints it has: {reason}\n\
-             to do without it, name one with --checkpoint; the other nodes have found {}",
-            names(&Found(&found).confirmed())
-        ))),
-        (Some((_, reason)), Some(_)) => Err(Error::Failed(reason)),
-        (None, Some(path)) => {
+    match (unseen.first(), missed) {
+        (Some(_), Some(reason)) => Err(Error::Failed(reason)),
+        (Some(path), None) => {
             Err(Error::Invalid(format!("no node's machine has a directory {}", path.display())))
         }
-        // The path is probably wrong, and was meant to lead to a later checkpoint than the nodes have.
-        (_, None)
-            if !is_named && !from.is_empty() && !found.is_empty() && !found.iter().any(is_in_a_copy) =>
-        {
-            Err(wrong_path(&from[0]))
-        }
-        (_, None) => {
-            let present = presents.into_iter().max_by_key(|it| (it.state.epoch, it.state.cut));
-            Ok(Listed { folders: found, level_off, present })
-        }
+        (None, _) => Ok(Listed { folders: found, level_off }),
     }
 }
 

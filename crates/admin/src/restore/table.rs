@@ -3,9 +3,9 @@
 //! The nodes load it under a passing name. Only when it is whole does it take its real one, in the cut that drops any
 //! table which had that.
 
-use super::{Known, Reservation, Restored, load, sources};
+use super::{Reservation, Restored, load, sources};
 use crate::jobs::Progress;
-use crate::{catalogue, schedule};
+use crate::schedule;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_keyed::is_piece;
@@ -25,7 +25,7 @@ pub struct RestoreTable {
     pub table: String,
     /// The name that it is to have, if not the same.
     pub new_name: Option<String>,
-    /// The checkpoint's name. See [`Restore::checkpoint`](crate::Restore::checkpoint). Only those that have the table count.
+    /// The checkpoint's name. See [`Restore::checkpoint`](crate::Restore::checkpoint).
     pub checkpoint: Option<String>,
     /// See [`Restore::from`](crate::Restore::from).
     pub from: Vec<PathBuf>,
@@ -56,8 +56,8 @@ fn carry_out(
     name: &str,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
-    let wanted @ Wanted { named, .. } = Wanted::of(restore.checkpoint.as_deref())?;
     let tables = client.tables()?;
+    let wanted @ Wanted { named, .. } = Wanted::of(restore.checkpoint.as_deref(), Some(client))?;
     let replaces = tables.iter().find(|table| table.name() == name).map(|table| table.shape().table);
     if replaces.is_some() && !restore.force {
         return Err(Error::Invalid(format!(
@@ -65,20 +65,11 @@ fn carry_out(
         )));
     }
     let nodes = Vec::from_iter(client.description().map.members.iter().map(|member| member.address));
-    let mut listed = catalogue::ask(client, nodes.iter().copied().collect(), &restore.from)?.checkpoints;
-    listed.retain(|it| !it.tables.is_empty() && !it.tables.contains(&restore.table));
-    let lacking = Vec::from_iter(listed.iter().filter_map(|it| it.name.parse().ok()));
-    // It works while the store is away.
-    let known = if named.is_none() {
-        Known::read(&mut client.config_store(), Some(client.description()))
-    } else {
-        Known::default()
-    };
-    let wanted = Wanted { table: Some(&restore.table), lacking: &lacking, known, ..wanted };
+    let wanted = Wanted { table: Some(&restore.table), ..wanted };
     named.map(|state| reservation.take(client, &nodes, state)).transpose()?;
     let checked = sources::find(client, &nodes, wanted, &restore.from, None, observe)?;
     reservation.take(client, &nodes, checked.state)?;
-    let wanted = Wanted { named: Some(checked.state), takes_its_equal: false, ..wanted };
+    let wanted = Wanted { named: Some(checked.state), ..wanted };
     let mut sources = sources::find(client, &nodes, wanted, &restore.from, Some(checked), observe)?;
     let spec =
         sources.tables.iter().find(|it| it.name == restore.table).expect("it was chosen for that table");

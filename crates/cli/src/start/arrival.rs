@@ -128,7 +128,7 @@ fn founding(count: usize, all: usize) -> String {
 
 fn serving(plan: &Plan, status: &Status, is_empty: bool) -> String {
     let count = status.nodes.len();
-    let offer = || safety::offer(&status.checkpoint, &plan.cluster(), &plan.cluster().in_full().to_string());
+    let offer = || safety::offer(&status.checkpoint, &plan.cluster().in_full().to_string());
     match is_empty.then(offer).flatten() {
         Some(restoring) => format!("{count} nodes are serving, with no tables; {restoring}"),
         _ if is_empty => format!("{count} nodes are serving"),

@@ -9,8 +9,8 @@ use farline_admin::{Resumer, Stage};
 use farline_config::ClusterName;
 use farline_protocol::map::{Configuration, Map, Opened};
 use farline_protocol::model::ids::NodeId;
-use farline_protocol::model::job::Saved;
 
+use crate::choosing::UNNAMED;
 use crate::common::{Sandbox, fail, fail_midway, json, succeed, wait_until};
 use crate::lab::Lab;
 use crate::stopping::{await_service, spawn_nodes, start_nodes};
@@ -84,7 +84,7 @@ fn a_restore_that_is_refused_after_a_power_cut_founds_no_cluster() {
     let map = lab.map();
     fail(&mut lab.farline(&format!("restore --checkpoint {name}1")), "no node has checkpoint");
     assert_eq!(lab.map(), map);
-    succeed(&mut lab.farline("restore --checkpoint newest"));
+    succeed(&mut lab.farline("restore --checkpoint LAST"));
     assert!(succeed(&mut lab.farline("get graph 7")).contains("label=42"));
 }
 
@@ -112,11 +112,6 @@ pub fn amend_the_store(lab: &Lab, change: impl Fn(&mut Configuration)) {
         change(&mut stored);
         store.swap_sealed(version, &stored.to_stored()).unwrap().is_some()
     });
-}
-
-/// Makes it as if the store had been away ever since it recorded this checkpoint.
-fn turn_the_record_back(lab: &Lab, checkpoint: &str) {
-    amend_the_store(lab, |stored| stored.saved = Some(Saved::Checkpoint(checkpoint.parse().unwrap())));
 }
 
 /// A cluster is stopped, runs the `commands`, and is stopped again. It then starts with the store as the first stop left it.
@@ -153,35 +148,39 @@ fn an_earlier_stop_is_not_resumed_though_the_store_has_forgotten_the_last() {
 
 #[test]
 fn nor_are_tables_that_were_dropped_before_a_stop_which_the_store_has_forgotten() {
-    let (lab, _nodes) = with_a_stop_forgotten(&["restore --checkpoint newest", "table drop graph"]);
+    let (lab, _nodes) = with_a_stop_forgotten(&["restore --checkpoint LAST", "table drop graph"]);
     let name = json(&mut lab.farline("status"))["awaited"]["checkpoint"].take();
     let turn = Resumer::default().take_turn(&lab.name().parse().unwrap(), name.as_str().unwrap(), |_| {});
     assert!(turn.unwrap_err().to_string().contains("a cluster has run since"));
 }
 
 #[test]
-fn a_plain_restore_takes_the_last_stop_though_the_store_has_forgotten_it() {
-    let removing = ["restore --checkpoint newest", "checkpoint --keep 1", UPDATE];
+fn a_plain_restore_is_refused_and_the_last_stop_is_offered_if_the_store_has_forgotten_it() {
+    let removing = ["restore --checkpoint LAST", "checkpoint --keep 1", UPDATE];
     for commands in
-        [&["restore --checkpoint newest", UPDATE][..], &["restore --checkpoint EARLY", UPDATE], &removing]
+        [&["restore --checkpoint LAST", UPDATE][..], &["restore --checkpoint EARLY", UPDATE], &removing]
     {
         let (lab, _nodes) = with_a_stop_forgotten(commands);
-        succeed(&mut lab.farline("restore --checkpoint newest"));
+        fail(&mut lab.farline("restore"), UNNAMED);
+        let status = succeed(&mut lab.farline("status"));
+        succeed(
+            &mut lab.sandbox.farline(status.lines().find_map(|it| it.strip_prefix("  farline ")).unwrap()),
+        );
         assert!(succeed(&mut lab.farline("get graph 7")).contains("label=43"));
     }
 }
 
 #[test]
 fn nor_does_it_bring_back_tables_that_were_dropped_before_that_stop() {
-    for restore in ["restore --checkpoint newest", "restore --checkpoint EARLY"] {
+    for restore in ["restore --checkpoint LAST", "restore --checkpoint EARLY"] {
         let (lab, _nodes) = with_a_stop_forgotten(&[restore, "table drop graph"]);
-        fail(&mut lab.farline("restore --checkpoint newest"), "a stop with no tables");
+        fail(&mut lab.farline("restore"), UNNAMED);
     }
 }
 
 #[test]
 fn nor_does_it_take_the_stop_that_the_store_knows_while_the_last_is_away() {
-    for restore in ["restore --checkpoint newest", "restore --checkpoint EARLY"] {
+    for restore in ["restore --checkpoint LAST", "restore --checkpoint EARLY"] {
         let (lab, _nodes) = with_a_stop_forgotten(&[restore, UPDATE]);
         let last = json(&mut lab.farline("checkpoint list"))["checkpoints"][0]["name"].take();
         let last = last.as_str().unwrap();
@@ -189,7 +188,7 @@ fn nor_does_it_take_the_stop_that_the_store_knows_while_the_last_is_away() {
             let [home, away] = [format!("data-{node}/checkpoint-{last}"), format!("away-{node}")];
             std::fs::rename(lab.sandbox.path(&home), lab.sandbox.path(&away)).unwrap();
         }
-        fail(&mut lab.farline("restore --checkpoint newest"), &format!("no node has {last}"));
+        fail(&mut lab.farline("restore"), UNNAMED);
     }
 }
 
@@ -247,20 +246,6 @@ fn but_it_does_once_members_have_taken_their_places() {
     succeed(&mut lab.farline("stop"));
 }
 
-#[test]
-fn tables_that_were_dropped_before_an_upgrade_are_not_offered_after_a_further_stop() {
-    let (lab, mut nodes) = serving();
-    for command in ["checkpoint", "table drop graph", "stop"] {
-        succeed(&mut lab.farline(command));
-    }
-    // A store of another release tells of no cluster.
-    amend_the_store(&lab, |stored| stored.given_up.clear());
-    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
-    succeed(&mut lab.farline("stop"));
-    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
-    assert!(!succeed(&mut lab.farline("status")).contains("farline restore"));
-}
-
 /// Six founders would make twice as many shards, and each table takes a slot in every one.
 #[test]
 fn the_nodes_of_a_cluster_that_has_grown_have_room_for_the_checkpoint_of_their_stop() {
@@ -297,42 +282,8 @@ fn restore_a_grown_cluster(crashed: usize) {
     wait_until("the rest go on", || lab.map().active().count() == 6 - crashed);
     succeed(&mut lab.farline("stop"));
     let _nodes = await_service(&lab.sandbox, "lab", (0..6).map(|node| start(node, 6)).collect());
-    succeed(&mut lab.farline("restore --checkpoint newest"));
+    succeed(&mut lab.farline("restore --checkpoint LAST"));
     assert_eq!(lab.client().tables().unwrap().len(), tables - 3);
-}
-
-#[test]
-fn a_restored_clusters_checkpoint_is_its_own_though_the_store_has_missed_it() {
-    let (lab, mut nodes) = serving();
-    let first = json(&mut lab.farline("stop"))["checkpoint"]["name"].take();
-    let hosts = farline_lab::Hosts::loopback(3).hosts;
-    nodes.extend(spawn_nodes(&lab.sandbox, "lab", |it| {
-        format!("--data data-{it} --listen {}:7410", hosts[it])
-    }));
-    for command in ["restore --checkpoint newest", "update graph 7.label=43", "checkpoint"] {
-        succeed(&mut lab.farline(command));
-    }
-    turn_the_record_back(&lab, first.as_str().unwrap());
-    cut_power_and_restart(&lab, &mut nodes);
-    succeed(&mut lab.farline("restore --checkpoint newest"));
-    assert!(succeed(&mut lab.farline("get graph 7")).contains("label=43"));
-}
-
-#[test]
-fn dropped_tables_are_neither_restored_nor_offered_though_the_store_missed_the_start_of_the_stop() {
-    let (lab, mut nodes) = serving();
-    let name = json(&mut lab.farline("checkpoint"))["name"].take();
-    succeed(&mut lab.farline("table drop graph"));
-    let forget = |progress: farline_admin::Progress| {
-        if progress.stage == "ending" {
-            turn_the_record_back(&lab, name.as_str().unwrap());
-        }
-    };
-    farline_admin::stop(&lab.name(), farline_admin::KEEP, forget).unwrap();
-    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
-    let is_offered = succeed(&mut lab.farline("status")).contains("farline restore");
-    let is_restored = lab.farline("restore --checkpoint newest").output().unwrap().status.success();
-    assert_eq!((is_offered, is_restored), (false, false));
 }
 
 #[test]
@@ -344,10 +295,7 @@ fn status_advises_no_empty_start_if_a_checkpoint_has_reached_the_disks_since_the
     let folders = Vec::from_iter(folders.filter(|[home, _]| home.exists()));
     folders.iter().for_each(|[home, away]| std::fs::rename(home, away).unwrap());
     let advice = cut_power_and_restart(&lab, &mut nodes);
-    assert!(
-        advice.contains(&format!("the disks with checkpoint {name}")) && !advice.contains("--empty"),
-        "{advice}"
-    );
+    assert!(advice.contains("if no disk with one is away"), "{advice}");
     folders.iter().for_each(|[home, away]| std::fs::rename(away, home).unwrap());
     let advice = String::from_utf8(lab.farline("status").output().unwrap().stdout).unwrap();
     assert!(advice.contains("this brings back the checkpoint") && !advice.contains("--empty"), "{advice}");

@@ -1,5 +1,4 @@
-//! A restore with no name brings back what a stop has saved. One of the newest brings back what the cluster has saved last.
-//! Or else they refuse, and name the choice.
+//! A restore with no name brings back what a stop has saved, or else refuses, and names the choice.
 
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, chown};
@@ -11,6 +10,8 @@ use crate::common::{Sandbox, fail, json, succeed, wait_until};
 use crate::keeping::take;
 use crate::lab::{Lab, interrupt};
 
+pub const UNNAMED: &str = "say which checkpoint to restore";
+
 fn move_folders(from: &Lab, checkpoint: &str, to: impl Fn(usize) -> std::path::PathBuf) {
     (0..3).for_each(|node| fs::create_dir_all(to(node)).unwrap());
     for node in (0..3).filter(|&node| from.file(node, checkpoint, "").exists()) {
@@ -21,33 +22,20 @@ fn move_folders(from: &Lab, checkpoint: &str, to: impl Fn(usize) -> std::path::P
 
 #[test]
 fn an_older_one_is_not_taken_while_the_last_is_away() {
-    for is_stopped in [false, true] {
-        let lab = Lab::new(3);
-        let older = take(&lab, "");
-        lab.change_tables();
-        let contents = lab.contents();
-        let last = if is_stopped {
-            json(&mut lab.farline("stop"))["checkpoint"]["name"].as_str().unwrap().to_owned()
-        } else {
-            take(&lab, "")
-        };
-        lab.cut_power();
-        move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
-        lab.up(3);
-        for command in [
-            "restore --checkpoint newest",
-            "restore --checkpoint newest --table wide",
-            "restore --checkpoint newest --from away",
-        ] {
-            fail(&mut lab.farline(command), &format!("no node has {last}"));
-        }
-        succeed(&mut lab.farline("restore --checkpoint newest --from away/0 away/1 away/2"));
-        assert!(lab.contents() == contents);
-
-        // The operator's choice to do without it stands.
-        succeed(&mut lab.farline(&format!("restore --force --checkpoint {older}")));
-        assert_eq!(json(&mut lab.farline("restore --checkpoint newest --force"))["checkpoint"], older);
+    let lab = Lab::new(3);
+    take(&lab, "");
+    lab.change_tables();
+    let contents = lab.contents();
+    let last = json(&mut lab.farline("stop"))["checkpoint"]["name"].as_str().unwrap().to_owned();
+    lab.cut_power();
+    move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
+    lab.up(3);
+    for command in ["restore", "restore --table wide"] {
+        fail(&mut lab.farline(command), &format!("no node has checkpoint {last}"));
     }
+    fail(&mut lab.farline("restore --from away"), "holds no checkpoint");
+    succeed(&mut lab.farline("restore --from away/0 away/1 away/2"));
+    assert!(lab.contents() == contents);
 }
 
 /// The store is new, and every disk in reach was away when the last checkpoint was taken. So nothing tells of that.
@@ -63,9 +51,9 @@ fn nor_is_one_that_only_seems_to_be_the_last() {
     fs::rename(lab.sandbox.path("away"), lab.sandbox.path("lab/data")).unwrap();
     lab.up(3);
     for command in ["restore", "restore --table wide"] {
-        fail(&mut lab.farline(command), &format!("nothing proves that {older} is the last"));
+        fail(&mut lab.farline(command), UNNAMED);
     }
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], older);
+    assert_eq!(json(&mut lab.farline("restore --checkpoint LAST"))["checkpoint"], older);
 }
 
 #[test]
@@ -76,10 +64,10 @@ fn a_stop_proves_its_checkpoint_only_until_a_cluster_has_gone_on_from_it() {
         succeed(&mut lab.farline(command));
     }
     assert!(lab.contents() == contents);
-    fail(&mut lab.farline("restore --force"), "nothing proves");
+    fail(&mut lab.farline("restore --force"), UNNAMED);
     lab.cut_power();
     lab.up(3);
-    fail(&mut lab.farline("restore"), "nothing proves");
+    fail(&mut lab.farline("restore"), UNNAMED);
 }
 
 #[test]
@@ -102,22 +90,6 @@ fn a_stops_checkpoint_stands_in_for_a_damaged_one_that_was_taken_during_the_stop
 }
 
 #[test]
-fn nor_is_a_later_one_of_another_cluster() {
-    let (lab, other) = (Lab::new(3), Lab::new(3));
-    let (own, foreign) = (take(&lab, ""), take(&other, ""));
-    move_folders(&other, &foreign, |node| lab.sandbox.path(&format!("reused/{node}")));
-    for command in ["restore --checkpoint newest --force", "restore --checkpoint newest --force --table wide"]
-    {
-        fail(&mut lab.farline(&format!("{command} --from reused/0")), &format!("another cluster than {own}"));
-    }
-    // A new store knows of neither.
-    succeed(&mut lab.farline("down"));
-    lab.up(3);
-    fail(&mut lab.farline("restore --checkpoint newest --from reused/0"), "another cluster and other disks");
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], own);
-}
-
-#[test]
 fn tables_that_were_dropped_before_a_stop_come_back_only_if_they_are_asked_for() {
     let lab = Lab::new(3);
     let (old, contents) = (take(&lab, ""), lab.contents());
@@ -125,8 +97,7 @@ fn tables_that_were_dropped_before_a_stop_come_back_only_if_they_are_asked_for()
         succeed(&mut lab.farline(command));
     }
     lab.up(3);
-    fail(&mut lab.farline("restore --checkpoint newest"), "dropped before the cluster was stopped");
-    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
+    fail(&mut lab.farline("restore"), UNNAMED);
     succeed(&mut lab.farline(&format!("restore --checkpoint {old}")));
     assert!(lab.contents() == contents);
 }
@@ -140,8 +111,7 @@ fn nor_do_they_if_the_nodes_have_ended_without_the_command() {
     interrupt("leaving", |observe| farline_admin::stop(&lab.name(), farline_admin::KEEP, observe));
     lab.cut_power();
     lab.up(3);
-    fail(&mut lab.farline("restore --checkpoint newest"), "dropped before the cluster was stopped");
-    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
+    fail(&mut lab.farline("restore"), UNNAMED);
 }
 
 #[test]
@@ -164,75 +134,18 @@ fn nor_does_that_of_a_cluster_which_had_only_tables_of_its_own() {
         succeed(&mut lab.farline(command));
     }
     lab.up(3);
-    succeed(&mut lab.farline("restore --checkpoint newest"));
+    succeed(&mut lab.farline("restore --checkpoint LAST"));
     assert!(lab.contents() == contents);
 }
 
 #[test]
-fn a_trial_copy_of_the_cluster_is_another_cluster() {
-    let (lab, trial) = (Lab::new(3), Lab::new(3));
-    let shared = take(&lab, "");
-    let copy = format!("restore --force --checkpoint {shared}");
-    succeed(trial.farline(&copy).arg("--from").args((0..3).map(|node| lab.disk(node))));
-    let (own, foreign) = (take(&lab, ""), take(&trial, ""));
-    move_folders(&trial, &foreign, |node| lab.disk(node));
-    fail(&mut lab.farline("restore --checkpoint newest --force"), &format!("another cluster than {own}"));
-}
-
-#[test]
-fn copies_in_which_nothing_is_found_are_not_passed_over() {
-    let lab = Lab::new(3);
-    take(&lab, "");
-    let wanted = farline_admin::Restore {
-        checkpoint: Some("newest".into()),
-        from: vec![lab.sandbox.path("lab/data")],
-        force: true,
-        ..Default::default()
-    };
-    let refusal = farline_admin::restore(&lab.name(), &wanted, |_| {}).unwrap_err().to_string();
-    assert!(refusal.contains("holds no checkpoint"), "{refusal}");
-}
-
-#[test]
-fn a_new_store_learns_from_the_disks_that_their_newest_is_not_the_last() {
-    let lab = Lab::new(3);
-    let (older, last) = (take(&lab, ""), take(&lab, ""));
-    succeed(&mut lab.farline("down"));
-    move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
-    lab.up(3);
-    for command in ["restore --checkpoint newest", "restore --checkpoint newest --table wide"] {
-        fail(&mut lab.farline(command), &format!("no node has {last}"));
-    }
-    succeed(&mut lab.farline(&format!("restore --checkpoint {older}")));
-    let next = take(&lab, "");
-    succeed(&mut lab.farline("down"));
-    lab.up(3);
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], next);
-}
-
-#[test]
-fn even_if_somebody_has_looked_at_the_older_one_in_between() {
-    let lab = Lab::new(3);
-    let (older, last) = (take(&lab, ""), take(&lab, ""));
-    for checkpoint in [&older, &last] {
-        succeed(&mut lab.farline(&format!("restore --force --checkpoint {checkpoint}")));
-    }
-    succeed(&mut lab.farline("down"));
-    move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
-    lab.up(3);
-    fail(&mut lab.farline("restore --checkpoint newest"), &format!("no node has {last}"));
-    fail(&mut lab.farline("restore"), &format!("no node has {last}"));
-}
-
-#[test]
-fn and_that_its_tables_had_been_dropped() {
+fn nor_if_the_store_is_new() {
     let lab = Lab::new(3);
     for command in ["checkpoint", "table drop wide", "table drop narrow", "stop", "down", "up --nodes 3"] {
         succeed(&mut lab.farline(command));
     }
-    fail(&mut lab.farline("restore --checkpoint newest"), "dropped before the cluster was stopped");
-    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
-    succeed(&mut lab.farline("restore --checkpoint newest --table wide"));
+    fail(&mut lab.farline("restore"), UNNAMED);
+    succeed(&mut lab.farline("restore --checkpoint LAST --table wide"));
 }
 
 #[test]
@@ -261,14 +174,14 @@ fn the_checkpoint_that_a_restore_has_chosen_is_not_removed_under_it() {
 }
 
 #[test]
-fn nor_is_one_path_among_right_ones_that_is_a_level_off() {
+fn a_path_that_is_a_level_off_is_named() {
     let (lab, other) = (Lab::new(3), Lab::new(3));
     let (_, later) = (take(&lab, ""), take(&other, ""));
     move_folders(&other, &later, |node| lab.sandbox.path(&format!("copies/{node}")));
     let folder = (0..3).map(|node| format!("copies/{node}/checkpoint-{later}"));
     for path in folder.filter(|it| lab.sandbox.path(it).exists()).take(1).chain(["copies".into()]) {
         fail(
-            &mut lab.farline(&format!("restore --checkpoint newest --force --from {path}")),
+            &mut lab.farline(&format!("restore --checkpoint LAST --force --from {path}")),
             "holds no checkpoint",
         );
     }

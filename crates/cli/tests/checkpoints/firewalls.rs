@@ -112,7 +112,7 @@ impl Scene {
     }
 
     fn restore(&self) -> Command {
-        self.farline("restore --checkpoint newest --from old-0 old-1 old-2")
+        self.farline("restore --checkpoint LAST --from old-0 old-1 old-2")
     }
 
     /// A paused member can give no sign of life, and so stands for one that is cut off from the store as well.
@@ -188,14 +188,14 @@ fn nodes_on_clones_of_the_members_disks_do_not_show_their_end() {
     scene.end_members_elsewhere();
     scene.start_at_members_addresses("");
     let before = map(&scene.name);
-    fail(&mut scene.farline("restore --checkpoint newest"), "--confirm-ended");
-    fail(&mut scene.farline("restore --checkpoint newest --force"), "--confirm-ended");
+    fail(&mut scene.farline("restore --checkpoint LAST"), "--confirm-ended");
+    fail(&mut scene.farline("restore --checkpoint LAST --force"), "--confirm-ended");
     assert_eq!(map(&scene.name), before);
 
     // The power fails a second time before anybody has restored.
     scene.end_nodes();
     scene.start_at_members_addresses("");
-    succeed(&mut scene.farline("restore --checkpoint newest --confirm-ended"));
+    succeed(&mut scene.farline("restore --checkpoint LAST --confirm-ended"));
     assert_eq!(succeed(&mut scene.farline("get t 0")).trim(), "0: x=0");
 }
 
@@ -210,11 +210,11 @@ fn twins_with_copies_of_the_members_data_directories_do_not() {
     scene.end_members_elsewhere();
     scene.start_twins();
     let before = map(&scene.name);
-    fail(&mut scene.farline("restore --checkpoint newest"), "--confirm-ended");
+    fail(&mut scene.farline("restore --checkpoint LAST"), "--confirm-ended");
     // Nor do the copies become the originals by being used.
     scene.end_nodes();
     scene.start_twins();
-    fail(&mut scene.farline("restore --checkpoint newest --force"), "--confirm-ended");
+    fail(&mut scene.farline("restore --checkpoint LAST --force"), "--confirm-ended");
     assert_eq!(map(&scene.name), before);
 }
 

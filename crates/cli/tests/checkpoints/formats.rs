@@ -5,7 +5,6 @@ use std::path::Path;
 
 use farline::{Schema, Type};
 use farline_protocol::map::Configuration;
-use farline_protocol::model::job::Saved;
 use farline_protocol::model::stop::Bequest;
 
 use crate::common::{Sandbox, export, json, succeed};
@@ -47,7 +46,7 @@ fn what_a_stop_of_the_second_release_has_left_in_the_store_names_its_checkpoint(
         stored.stopped,
         Some(Bequest { checkpoint: Some(name.into()), nodes: 5, shards: None, is_in_log: false })
     );
-    assert!(stored.is_for_restore && stored.saved == Some(Saved::Checkpoint(name.parse().unwrap())));
+    assert!(stored.is_for_restore);
 }
 
 #[test]
@@ -68,7 +67,8 @@ fn assert_restores(sample: &str, tables: Vec<(&str, u64, Schema)>) {
     let folder = fs::read_dir(&disks[0]).unwrap().map(|entry| entry.unwrap().file_name()).max().unwrap();
     let lab = Lab { sandbox: Sandbox::without_log() };
     lab.up(3);
-    let restored = json(lab.farline("restore --checkpoint newest").arg("--from").args(disks));
+    let restore = format!("restore --checkpoint {}", crate::common::last_checkpoint(&kept));
+    let restored = json(lab.farline(&restore).arg("--from").args(disks));
     assert_eq!(format!("checkpoint-{}", restored["checkpoint"].as_str().unwrap()), folder.to_str().unwrap());
     assert_eq!(restored["damage"].as_array().unwrap().len(), 0);
 

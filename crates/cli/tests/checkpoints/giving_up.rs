@@ -41,8 +41,8 @@ pub fn end(lab: &Lab, nodes: Vec<Child>) {
 fn the_survivors_of_a_lost_shard_keep_their_records_through_a_restore_that_finds_no_checkpoint() {
     let lab = Lab::new(5);
     let (nodes, map) = (lose_a_shard(&lab, "--nodes 5"), lab.map());
-    fail(&mut lab.farline("restore --checkpoint newest"), "farline salvage");
-    fail(&mut lab.farline("restore --checkpoint newest --force"), "no node has a confirmed checkpoint");
+    fail(&mut lab.farline("restore --checkpoint LAST"), "farline salvage");
+    fail(&mut lab.farline("restore --checkpoint LAST --force"), "no node has checkpoint");
     assert_eq!(lab.map().cluster, map.cluster);
     let mut client = farline::rpc::open(&lab.name(), Options::default()).unwrap();
     let reports = client.ask_each(map.members.iter().map(|member| (member.address, Request::Report)));
@@ -56,23 +56,9 @@ fn it_takes_force_to_give_survivors_up_for_a_checkpoint_that_nodes_outside_the_m
     let lab = Lab::new(5);
     lab.full_checkpoint();
     let (before, nodes) = (lab.contents(), lose_a_shard(&lab, "--nodes 5"));
-    fail(&mut lab.farline("restore --checkpoint newest"), "may still hold records");
-    succeed(&mut lab.farline("restore --checkpoint newest --force"));
+    fail(&mut lab.farline("restore --checkpoint LAST"), "may still hold records");
+    succeed(&mut lab.farline("restore --checkpoint LAST --force"));
     assert!(lab.contents() == before);
-    end(&lab, nodes);
-}
-
-/// It may hold the newest checkpoint. Permissions would not stop root, but a link to itself does.
-#[test]
-fn survivors_are_not_given_up_while_the_disk_of_one_cannot_be_read() {
-    let lab = Lab::new(5);
-    lab.full_checkpoint();
-    let (nodes, map) = (lose_a_shard(&lab, "--nodes 5"), lab.map());
-    let disk = (0..5).map(|node| lab.disk(node)).find(|disk| disk.is_dir()).unwrap();
-    let folder = disk.join("checkpoint-9999999999999-0000000000000001-1-1");
-    std::os::unix::fs::symlink(&folder, &folder).unwrap();
-    fail(&mut lab.farline("restore --checkpoint newest --force"), "has not said which checkpoints it has");
-    assert_eq!(lab.map().cluster, map.cluster);
     end(&lab, nodes);
 }
 
@@ -81,7 +67,7 @@ fn survivors_are_not_given_up_for_a_checkpoint_that_the_new_cluster_has_no_room_
     let lab = Lab::new(5);
     lab.full_checkpoint();
     let (nodes, map) = (lose_a_shard(&lab, "--nodes 5 --memory 4MiB"), lab.map());
-    fail(&mut lab.farline("restore --checkpoint newest --force"), "cannot restore table \"wide\"");
+    fail(&mut lab.farline("restore --checkpoint LAST --force"), "cannot restore table \"wide\"");
     assert_eq!(lab.map().cluster, map.cluster);
     end(&lab, nodes);
 }
@@ -106,7 +92,7 @@ fn every_node_that_a_restore_has_counted_on_founds_the_new_cluster() {
         nodes.push(restart(&lab, node, "--nodes 3"));
     }
     nodes.push(start(1));
-    succeed(&mut lab.farline("restore --checkpoint newest --force"));
+    succeed(&mut lab.farline("restore --checkpoint LAST --force"));
     assert!(lab.contents() == before);
     assert_eq!(lab.map().shards.len(), 128, "five founders have twice the shards of three");
     end(&lab, nodes);
@@ -126,7 +112,7 @@ fn a_restore_keeps_the_old_number_of_shards_if_more_would_not_fit() {
     }
     let nodes = Vec::from_iter((0..5).map(|node| restart(&lab, node, "--nodes 5 --memory 6MiB")));
     // A node that has yet to start would not be counted on.
-    succeed(&mut lab.farline("restore --checkpoint newest --nodes 5"));
+    succeed(&mut lab.farline("restore --checkpoint LAST --nodes 5"));
     assert_eq!(lab.map().shards.len(), 64);
     end(&lab, nodes);
 }
@@ -146,7 +132,7 @@ fn survivors_are_not_given_up_for_a_copy_that_only_a_draining_node_has() {
     let mut client = farline::rpc::open(&lab.name(), Options::default()).unwrap();
     client.ask_each([(address, Request::Drain)]).pop().unwrap().unwrap();
     // The command would have every node of a local cluster look on every disk.
-    let forced = Restore { checkpoint: Some("newest".into()), force: true, ..Restore::default() };
+    let forced = Restore { checkpoint: lab.last(), force: true, ..Restore::default() };
     let refusal = farline_admin::restore(&lab.name(), &forced, |_| {}).unwrap_err().to_string();
     assert!(refusal.contains(&format!("node {address} is draining")), "{refusal}");
     assert_eq!(lab.map().cluster, map.cluster);
@@ -154,7 +140,7 @@ fn survivors_are_not_given_up_for_a_copy_that_only_a_draining_node_has() {
     signal(pid, Signal::KILL);
     fs::rename(lab.disk(disk(survivor)), lab.sandbox.path(&format!("disk-{}", disk(survivor)))).unwrap();
     nodes.push(restart(&lab, disk(survivor), "--nodes 5"));
-    succeed(&mut lab.farline("restore --checkpoint newest --force"));
+    succeed(&mut lab.farline("restore --checkpoint LAST --force"));
     assert!(lab.contents() == before);
     end(&lab, nodes);
 }
@@ -172,7 +158,7 @@ fn a_cluster_is_not_taken_for_ended_because_it_refuses_the_machine_of_the_comman
         written = store.swap(Some(version), changed.as_bytes()).unwrap();
         written.is_some()
     });
-    let mut restore = lab.farline("restore --checkpoint newest").stderr(Stdio::null()).spawn().unwrap();
+    let mut restore = lab.farline("restore --checkpoint LAST").stderr(Stdio::null()).spawn().unwrap();
     wait_until("it has acted on what it found", || {
         store.read().unwrap().map(|(version, _)| version) != written || restore.try_wait().unwrap().is_some()
     });
@@ -198,13 +184,8 @@ fn a_cluster_is_not_taken_for_ended_because_it_refuses_three_strangers() {
     };
     let nodes = Vec::from_iter((0..3).map(start));
     thread::scope(|scope| {
-        scope.spawn(|| {
-            fail(
-                &mut lab.farline("restore --checkpoint newest --force"),
-                "no node has a confirmed checkpoint",
-            )
-        });
-        fail(&mut lab.farline("restore --checkpoint newest"), "may still hold records");
+        scope.spawn(|| fail(&mut lab.farline("restore --checkpoint LAST --force"), "no node has checkpoint"));
+        fail(&mut lab.farline("restore --checkpoint LAST"), "may still hold records");
     });
     assert_eq!(lab.map().cluster, cluster);
     end(&lab, nodes);
@@ -236,7 +217,7 @@ fn a_forced_restore_that_misses_the_sequencer_leaves_the_cluster_its_map() {
     let port = format!("-DPORTS={},{}", ports[0], ports[1]);
     succeed(Command::new("cc").args(["-shared", "-fPIC", &port, "-o"]).args([&firewall, &source]));
     let restore =
-        lab.farline("restore --checkpoint newest --force").env("LD_PRELOAD", firewall).output().unwrap();
+        lab.farline("restore --checkpoint LAST --force").env("LD_PRELOAD", firewall).output().unwrap();
     // It may also have got through to a new sequencer.
     assert!(lab.has_map(), "the map has been cleared: {restore:?}");
 }
@@ -249,7 +230,7 @@ fn a_checkpoint_that_does_not_fit_costs_no_table() {
     succeed(&mut lab.farline("up --nodes 3 --memory 8MiB"));
     let mut client = lab.client();
     client.create_table("kept", &Schema::new().plain("value", Type::U64), 9).unwrap();
-    fail(&mut lab.farline("restore --checkpoint newest --force"), "cannot restore table \"wide\"");
+    fail(&mut lab.farline("restore --checkpoint LAST --force"), "cannot restore table \"wide\"");
     client.open_table("kept").unwrap();
 }
 
@@ -260,6 +241,6 @@ fn a_restore_that_has_to_wait_for_a_third_replica_says_that_it_has_changed_nothi
     let before = lab.contents();
     signal(lab.map().members[2].pid, Signal::KILL);
     wait_until("it has been left out", || !lab.map().has_placed_every_replica());
-    fail(&mut lab.farline("restore --checkpoint newest --force"), "so nothing was restored");
+    fail(&mut lab.farline("restore --checkpoint LAST --force"), "so nothing was restored");
     assert!(lab.contents() == before);
 }

@@ -85,7 +85,7 @@ fn as_many_are_kept_as_were_asked_for_also_across_a_restore() {
     let [_, second, third] = [(); 3].map(|()| take(&lab, " --keep 3"));
     lab.cut_power();
     lab.up(3);
-    succeed(&mut lab.farline("restore --checkpoint newest"));
+    succeed(&mut lab.farline("restore --checkpoint LAST"));
     let fourth = take(&lab, " --keep 3");
     assert_disks_have(&lab, &[&second, &third, &fourth]);
     assert_disks_have(&lab, &[&take(&lab, " --keep 1")]);
@@ -146,7 +146,7 @@ fn the_newest_never_goes_to_make_room() {
         lab.change_tables();
         fail(&mut lab.farline("checkpoint"), "No space left on device");
         assert_disks_have(lab, &[&only]);
-        succeed(&mut lab.farline("restore --checkpoint newest --force"));
+        succeed(&mut lab.farline("restore --checkpoint LAST --force"));
         assert!(lab.contents() == before);
     });
 }

@@ -156,6 +156,11 @@ impl Lab {
         });
     }
 
+    /// What a restore is given for the last confirmed checkpoint.
+    pub fn last(&self) -> Option<String> {
+        Some(common::last_checkpoint(&self.sandbox.path("")))
+    }
+
     pub fn disk(&self, node: usize) -> PathBuf {
         self.sandbox.path(&format!("lab/data/node-{node}"))
     }

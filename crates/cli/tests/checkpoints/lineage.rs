@@ -11,7 +11,7 @@ use crate::trailing::checkpoint_without;
 fn cut_power_and_restore(lab: &Lab) {
     lab.cut_power();
     lab.up(3);
-    succeed(&mut lab.farline("restore --checkpoint newest"));
+    succeed(&mut lab.farline("restore --checkpoint LAST"));
 }
 
 /// The second short one removes the first, which alone was restored from the full one. Node 2 has no part in either.
@@ -76,7 +76,7 @@ fn tables_that_were_made_after_a_restore_was_given_up_replace_no_checkpoint() {
     let lab = Lab::new(3);
     let first = lab.full_checkpoint();
     force(&lab, &first);
-    let forced = Restore { checkpoint: Some("newest".into()), force: true, ..Restore::default() };
+    let forced = Restore { checkpoint: lab.last(), force: true, ..Restore::default() };
     interrupt("loading", |observe| restore(&lab.name(), &forced, observe));
     let mut client = lab.client();
     client.tables().unwrap().iter().for_each(|table| client.drop_table(table).unwrap());
@@ -114,7 +114,7 @@ fn a_node_that_was_away_during_several_restores_has_its_old_checkpoint_replaced(
     fs::rename(away, lab.disk(3)).unwrap();
     assert_eq!(lab.folders(3), [first]);
     lab.up(4);
-    succeed(&mut lab.farline("restore --checkpoint newest"));
+    succeed(&mut lab.farline("restore --checkpoint LAST"));
     let last = [lab.full_checkpoint()];
     wait_until("only the last is left", || (0..4).all(|node| lab.folders(node) == last));
 }

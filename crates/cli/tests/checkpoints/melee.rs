@@ -13,15 +13,9 @@ use crate::common::{SetOnDrop, json, succeed};
 use crate::lab::Lab;
 
 const DURATION: Duration = Duration::from_secs(20);
-const FORCED: &str = "restore --checkpoint newest --force";
-const COMMANDS: [&str; 6] = [
-    "checkpoint",
-    "checkpoint",
-    "restore --checkpoint newest",
-    "restore --checkpoint newest",
-    FORCED,
-    "verify",
-];
+const FORCED: &str = "restore --checkpoint LAST --force";
+const COMMANDS: [&str; 6] =
+    ["checkpoint", "checkpoint", "restore --checkpoint LAST", "restore --checkpoint LAST", FORCED, "verify"];
 
 /// One run of a command.
 #[derive(Debug)]

@@ -1,11 +1,11 @@
 //! One table comes back from a checkpoint, and the others stay as they are.
 
-use crate::common::{export, fail, json, succeed};
+use crate::common::{export, fail, succeed};
 use crate::keeping::take;
 use crate::lab::Lab;
 
 #[test]
-fn a_table_comes_back_from_the_newest_checkpoint_that_has_it_and_no_other_goes_back() {
+fn a_table_comes_back_from_the_checkpoint_that_is_named_and_no_other_goes_back() {
     let lab = Lab::new(3);
     let run = |arguments: &str| succeed(&mut lab.farline(arguments));
     lab.change_tables();
@@ -14,19 +14,18 @@ fn a_table_comes_back_from_the_newest_checkpoint_that_has_it_and_no_other_goes_b
     let [narrow, _] = lab.contents();
     run("table drop wide");
     let without = take(&lab, "");
-    fail(&mut lab.farline("restore --checkpoint newest --table other"), "no checkpoint has a table");
     fail(&mut lab.farline(&format!("restore --table wide --checkpoint {without}")), "has no table");
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest --table wide"))["checkpoint"], with_wide);
-    fail(&mut lab.farline("restore --checkpoint newest --table narrow"), "--force");
+    run(&format!("restore --table wide --checkpoint {with_wide}"));
+    fail(&mut lab.farline("restore --checkpoint LAST --table narrow"), "--force");
     assert!(lab.contents() == [narrow.clone(), old_wide.clone()]);
 
     run(&format!("restore --table narrow --force --checkpoint {with_wide}"));
     assert!(lab.contents() == [old_narrow.clone(), old_wide.clone()]);
     (0..3).for_each(|node| std::fs::write(lab.file(node, &with_wide, "records"), "").unwrap());
-    fail(&mut lab.farline("restore --checkpoint newest --table wide --force"), "no good copy");
+    fail(&mut lab.farline(&format!("restore --checkpoint {with_wide} --table wide --force")), "no good copy");
     assert!(lab.contents() == [old_narrow, old_wide]);
 
-    run("restore --checkpoint newest --table narrow --as copy");
+    run("restore --checkpoint LAST --table narrow --as copy");
     let mut client = lab.client();
     let copy = client.open_table("copy").unwrap();
     assert!(export(&mut client, &copy) == narrow);
@@ -37,14 +36,14 @@ fn a_restore_that_another_has_overtaken_leaves_that_ones_table() {
     let (lab, mut has_struck) = (Lab::new(3), false);
     take(&lab, "");
     let wanted = farline_admin::RestoreTable {
-        checkpoint: Some("newest".into()),
+        checkpoint: lab.last(),
         table: "narrow".into(),
         force: true,
         ..Default::default()
     };
     let late = farline_admin::restore_table(&lab.name(), &wanted, |progress| {
         if progress.stage == "creating" && !std::mem::replace(&mut has_struck, true) {
-            succeed(&mut lab.farline("restore --checkpoint newest --table narrow --force"));
+            succeed(&mut lab.farline("restore --checkpoint LAST --table narrow --force"));
             succeed(&mut lab.farline("update narrow 0.balance=42"));
         }
     });
@@ -57,13 +56,9 @@ fn a_restore_that_another_has_overtaken_leaves_that_ones_table() {
 fn a_table_comes_back_from_the_cluster_that_had_these_disks_before() {
     let lab = Lab::new(3);
     let contents = lab.contents();
-    for command in [
-        "stop",
-        "up --nodes 3",
-        "restore --checkpoint newest --table narrow",
-        "checkpoint",
-        "restore --checkpoint newest --table wide",
-    ] {
+    let name = crate::common::json(&mut lab.farline("stop"))["checkpoint"]["name"].take();
+    let wide = format!("restore --checkpoint {} --table wide", name.as_str().unwrap());
+    for command in ["up --nodes 3", "restore --table narrow", "checkpoint", &wide] {
         succeed(&mut lab.farline(command));
     }
     assert!(lab.contents() == contents);

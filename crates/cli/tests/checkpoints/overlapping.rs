@@ -17,8 +17,8 @@ use crate::common::{
 };
 use crate::lab::{Lab, create_tables, interrupt};
 
-fn forced() -> Restore {
-    Restore { checkpoint: Some("newest".into()), force: true, ..Restore::default() }
+fn forced(lab: &Lab) -> Restore {
+    Restore { checkpoint: lab.last(), force: true, ..Restore::default() }
 }
 
 /// An observer that runs `step` once, when a restore has checked its files.
@@ -52,7 +52,7 @@ fn save_without_looking(lab: &Lab) -> Result<(), String> {
 fn the_cut_itself_refuses_to_save_half_a_restore() {
     let lab = Lab::new(3);
     let first = lab.full_checkpoint();
-    interrupt("loading", |observe| restore(&lab.name(), &forced(), observe));
+    interrupt("loading", |observe| restore(&lab.name(), &forced(&lab), observe));
 
     assert!(save_without_looking(&lab).is_err_and(|reason| reason.contains("unfinished restore")));
     (0..3).for_each(|node| assert_eq!(lab.folders(node), [first.as_str()]));
@@ -63,7 +63,7 @@ fn a_checkpoint_that_began_before_a_restore_leaves_it_its_files() {
     let lab = Lab::new(3);
     let (first, before) = (lab.full_checkpoint(), lab.contents());
     lab.change_tables();
-    let mut order = Some(Restore { checkpoint: Some(first.clone()), ..forced() });
+    let mut order = Some(Restore { checkpoint: Some(first.clone()), ..forced(&lab) });
     let begin_restore = |progress: Progress| {
         if let Some(order) = order.take_if(|_| progress.stage == "tidying") {
             interrupt("loading", |observe| restore(&lab.name(), &order, observe));
@@ -75,14 +75,13 @@ fn a_checkpoint_that_began_before_a_restore_leaves_it_its_files() {
 }
 
 #[test]
-fn a_restore_takes_the_checkpoint_that_has_replaced_the_one_it_checked() {
+fn a_restore_keeps_the_checkpoint_that_it_has_checked_though_another_would_replace_it() {
     let lab = Lab::new(3);
-    lab.full_checkpoint();
+    let (first, before) = (lab.full_checkpoint(), lab.contents());
     lab.change_tables();
-    let (after, mut second) = (lab.contents(), String::new());
-    let restored = restore(&lab.name(), &forced(), once_checked(|| second = lab.full_checkpoint()));
-    assert_eq!(restored.unwrap().checkpoint, second);
-    assert!(lab.contents() == after);
+    let restored = restore(&lab.name(), &forced(&lab), once_checked(|| _ = lab.full_checkpoint()));
+    assert_eq!(restored.unwrap().checkpoint, first);
+    assert!(lab.contents() == before);
 }
 
 #[test]
@@ -95,7 +94,7 @@ fn a_forced_restore_replaces_all_tables_in_one_cut() {
     thread::scope(|scope| {
         scope.spawn(|| {
             let _end = SetOnDrop(&is_over);
-            succeed(&mut lab.farline("restore --checkpoint newest --force"))
+            succeed(&mut lab.farline("restore --checkpoint LAST --force"))
         });
         while !is_over.load(SeqCst) {
             let tables = client.tables().unwrap();
@@ -109,11 +108,11 @@ fn a_forced_restore_replaces_all_tables_in_one_cut() {
 fn a_restore_that_another_has_overtaken_drops_nothing() {
     let lab = Lab::new(3);
     lab.full_checkpoint();
-    for order in [Restore { force: false, ..forced() }, forced()] {
-        interrupt("loading", |observe| restore(&lab.name(), &forced(), observe));
+    for order in [Restore { force: false, ..forced(&lab) }, forced(&lab)] {
+        interrupt("loading", |observe| restore(&lab.name(), &forced(&lab), observe));
         let mut live = None;
         let overtake = || {
-            succeed(&mut lab.farline("restore --checkpoint newest"));
+            succeed(&mut lab.farline("restore --checkpoint LAST"));
             lab.change_tables();
             live = Some(lab.contents());
         };
@@ -127,11 +126,11 @@ fn a_restore_that_another_has_overtaken_drops_nothing() {
 fn an_unfinished_restore_ends_with_its_tables_and_no_name_passes_for_one() {
     let lab = Lab::new(3);
     lab.full_checkpoint();
-    interrupt("loading", |observe| restore(&lab.name(), &forced(), observe));
+    interrupt("loading", |observe| restore(&lab.name(), &forced(&lab), observe));
     let mut client = lab.client();
     client.tables().unwrap().iter().for_each(|table| client.drop_table(table).unwrap());
     client.create_table("unfinished-restore-of-mine", &Schema::new().plain("value", Type::U64), 9).unwrap();
-    fail(&mut lab.farline("restore --checkpoint newest"), "only a forced restore");
+    fail(&mut lab.farline("restore --checkpoint LAST"), "only a forced restore");
     create_tables(&mut client);
     succeed(&mut lab.farline("checkpoint"));
 }
@@ -147,7 +146,7 @@ fn a_checkpoint_whose_folders_another_has_removed_is_marked_nowhere() {
         }
     });
     // If a member trailed, the second could not tell that the first was unconfirmed, and has left it.
-    let restored = json(&mut lab.farline("restore --checkpoint newest --force"));
+    let restored = json(&mut lab.farline("restore --checkpoint LAST --force"));
     assert_eq!(restored["checkpoint"], overtaken.as_ref().map_or(first.as_str(), |it| &it.name));
     assert!(overtaken.is_ok() || lab.contents() == before);
 }
@@ -187,7 +186,7 @@ fn no_table_takes_a_name_that_a_restore_is_about_to_give() {
             created.get_or_insert_with(|| lab.client().create_table("wide", &schema, 9));
         }
     };
-    restore(&lab.name(), &forced(), create).unwrap();
+    restore(&lab.name(), &forced(&lab), create).unwrap();
     assert!(matches!(&created, Some(Err(Error::Invalid(why))) if why.contains("restore")), "{created:?}");
     assert!(lab.contents() == before);
     lab.client().create_table("later", &schema, 9).unwrap();
@@ -197,7 +196,7 @@ fn no_table_takes_a_name_that_a_restore_is_about_to_give() {
 fn checkpoint_around_a_forced_restore(lab: &Lab, stage: &str) -> (String, farline::Result<Checkpoint>) {
     let first = lab.full_checkpoint();
     lab.change_tables();
-    let mut order = Some(Restore { checkpoint: Some(first.clone()), ..forced() });
+    let mut order = Some(Restore { checkpoint: Some(first.clone()), ..forced(&lab) });
     let overtake = |progress: Progress| {
         if let Some(order) = order.take_if(|_| progress.stage == stage) {
             restore(&lab.name(), &order, |_| {}).unwrap();
@@ -211,7 +210,7 @@ fn a_checkpoint_of_a_state_that_a_restore_has_discarded_is_not_confirmed() {
     let lab = Lab::new(3);
     let (first, second) = checkpoint_around_a_forced_restore(&lab, "confirming");
     assert!(second.as_ref().is_err_and(|error| error.to_string().contains("discarded")), "{second:?}");
-    assert_eq!(restore(&lab.name(), &forced(), |_| {}).unwrap().checkpoint, first);
+    assert_eq!(restore(&lab.name(), &forced(&lab), |_| {}).unwrap().checkpoint, first);
 }
 
 #[test]
@@ -323,5 +322,5 @@ fn a_restore_does_without_a_data_directory_that_has_gone() {
     let lab = Lab::new(3);
     let first = lab.full_checkpoint();
     std::fs::remove_dir_all(lab.disk(1)).unwrap();
-    assert_eq!(restore(&lab.name(), &forced(), |_| {}).unwrap().checkpoint, first);
+    assert_eq!(restore(&lab.name(), &forced(&lab), |_| {}).unwrap().checkpoint, first);
 }

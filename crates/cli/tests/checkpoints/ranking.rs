@@ -22,13 +22,13 @@ fn restart_after_a_checkpoint_by_a_fast_clock() -> Lab {
 fn assert_restores(lab: &Lab, name: &str) {
     lab.cut_power();
     lab.up(3);
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], name);
+    assert_eq!(json(&mut lab.farline("restore --checkpoint LAST"))["checkpoint"], name);
 }
 
 #[test]
 fn a_checkpoint_is_newer_than_the_one_that_its_cluster_was_restored_from() {
     let lab = restart_after_a_checkpoint_by_a_fast_clock();
-    succeed(&mut lab.farline("restore --checkpoint newest"));
+    succeed(&mut lab.farline("restore --checkpoint LAST"));
     assert_restores(&lab, &checkpoint_without(&lab, 2, "saving").name);
 }
 

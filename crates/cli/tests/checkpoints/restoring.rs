@@ -35,7 +35,7 @@ fn damage_is_made_up_for_by_other_copies_and_refused_when_there_is_none() {
     fs::write(file(1, "records"), &records[..records.len() / 2]).unwrap();
     flip_a_bit(&file(2, "records"), 0.1);
     lab.up(3);
-    let damage = json(&mut lab.farline("restore --checkpoint newest"))["damage"].to_string();
+    let damage = json(&mut lab.farline("restore --checkpoint LAST"))["damage"].to_string();
     assert!(
         damage.contains("manifest is damaged") && damage.contains("records is damaged in shard"),
         "{damage}"
@@ -45,7 +45,7 @@ fn damage_is_made_up_for_by_other_copies_and_refused_when_there_is_none() {
     flip_a_bit(&file(2, "records"), 0.9);
     lab.change_tables();
     let live = lab.contents();
-    fail(&mut lab.farline("restore --checkpoint newest --force"), "has no good copy of shards");
+    fail(&mut lab.farline("restore --checkpoint LAST --force"), "has no good copy of shards");
     assert!(lab.contents() == live, "a refusal costs no table");
 }
 
@@ -60,7 +60,7 @@ fn an_interrupted_restore_shows_no_table_and_can_be_run_again() {
         let mut has_begun = false;
         farline_admin::restore(
             &lab.name(),
-            &Restore { checkpoint: Some("newest".into()), ..Restore::default() },
+            &Restore { checkpoint: lab.last(), ..Restore::default() },
             |progress| {
                 if progress.stage == "loading" && std::mem::replace(&mut has_begun, true) {
                     std::panic::resume_unwind(Box::new("interrupted"));
@@ -74,22 +74,22 @@ fn an_interrupted_restore_shows_no_table_and_can_be_run_again() {
         crate::awaiting::assert_due(lab.client(), name);
     }
     fail(&mut lab.farline("checkpoint"), "unfinished restore");
-    succeed(&mut lab.farline("restore --checkpoint newest"));
+    succeed(&mut lab.farline("restore --checkpoint LAST"));
     assert!(lab.contents() == before);
 }
 
 #[test]
 fn a_cluster_that_serves_or_could_recover_is_not_given_up_unforced() {
     let lab = Lab::new(3);
-    fail(&mut lab.farline("restore --checkpoint newest --force"), "no node has a confirmed checkpoint");
+    fail(&mut lab.farline("restore --checkpoint LAST --force"), "no node has checkpoint");
     succeed(&mut lab.farline("checkpoint"));
     lab.change_tables();
     let live = lab.contents();
-    fail(&mut lab.farline("restore --checkpoint newest"), "is serving");
+    fail(&mut lab.farline("restore --checkpoint LAST"), "is serving");
 
     let pids = lab.sandbox.processes();
     pids.iter().copied().for_each(stop);
-    fail(&mut lab.farline("restore --checkpoint newest"), "could still recover");
+    fail(&mut lab.farline("restore --checkpoint LAST"), "could still recover");
     pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
     assert!(lab.contents() == live);
 }
@@ -126,13 +126,13 @@ fn after_a_power_cut_the_nodes_wait_until_a_restore_bootstraps_the_cluster_anew(
             .contains("no complete replica of shards")
     });
 
-    fail(&mut lab.farline("restore --checkpoint newest --nodes 3"), "has no good copy of shards");
+    fail(&mut lab.farline("restore --checkpoint LAST --nodes 3"), "has no good copy of shards");
     fail(
-        &mut lab.farline("restore --checkpoint newest --from copy-1 copy-9"),
+        &mut lab.farline("restore --checkpoint LAST --from copy-1 copy-9"),
         "no node's machine has a directory",
     );
     assert_eq!(lab.map().cluster, old_map.cluster);
-    succeed(&mut lab.farline("restore --checkpoint newest --nodes 3 --from copy-1 copy-2"));
+    succeed(&mut lab.farline("restore --checkpoint LAST --nodes 3 --from copy-1 copy-2"));
     assert!(lab.map().epoch > old_map.epoch);
     assert!(lab.contents() == before);
     old_client.set_timeout(Duration::from_secs(1));
@@ -178,7 +178,7 @@ fn restore_from_a_late_node(is_stopped: bool) {
     };
     let restored = farline_admin::restore(
         &lab.name(),
-        &Restore { checkpoint: Some("newest".into()), ..Restore::default() },
+        &Restore { checkpoint: lab.last(), ..Restore::default() },
         start_late,
     );
     lab.cut_power();
@@ -196,7 +196,7 @@ fn a_forced_restore_takes_in_the_survivors_of_a_cluster_that_waits() {
     let holders = map.placement(ShardId(0)).serving().iter();
     let pids: Vec<_> = holders.map(|member| map.members[member.index()].pid).collect();
     pids.iter().copied().for_each(stop);
-    succeed(&mut lab.farline("restore --checkpoint newest --force --confirm-ended --nodes 3"));
+    succeed(&mut lab.farline("restore --checkpoint LAST --force --confirm-ended --nodes 3"));
     assert!(lab.contents() == before);
 
     // They hold the later state, and must come back empty.
@@ -214,7 +214,7 @@ fn the_largest_schemas_are_restored_from_many_disks() {
     let mut client = lab.client();
     (0..15).for_each(|index| _ = client.create_table(&format!("t{index}"), &schema, 10).unwrap());
     succeed(&mut lab.farline("checkpoint"));
-    succeed(&mut lab.farline("restore --checkpoint newest --force"));
+    succeed(&mut lab.farline("restore --checkpoint LAST --force"));
     assert_eq!(lab.client().tables().unwrap().len(), 17);
 }
 
@@ -235,7 +235,7 @@ fn many_checkpoints_with_the_largest_schemas_keep_none_from_being_restored_or_ta
     let names = Vec::from_iter((0..9).map(take_and_put_aside));
     names.iter().for_each(|name| fs::rename(aside(name), lab.file(0, name, "")).unwrap());
     assert!(
-        succeed(&mut lab.farline("restore --checkpoint newest --force"))
+        succeed(&mut lab.farline("restore --checkpoint LAST --force"))
             .contains(&format!("restored checkpoint {}", names[8]))
     );
     assert_eq!(lab.client().tables().unwrap().len(), 17);
@@ -254,10 +254,10 @@ fn a_restore_that_stops_once_it_has_cleared_the_map_lets_no_table_be_created() {
             .for_each(|node| fs::rename(lab.disk(node), lab.sandbox.path(&format!("copy-{node}"))).unwrap());
         let listen = |node: usize| format!("--nodes 3 --listen {}", old_map.members[node].address);
         let nodes = [0, 1, 2].map(|node| restart(&lab, node, &listen(node)));
-        fail(&mut lab.farline("restore --checkpoint newest"), "no node has a confirmed checkpoint");
+        fail(&mut lab.farline("restore --checkpoint LAST"), "no node has checkpoint");
         assert_eq!(lab.map().cluster, old_map.cluster);
         let from = Vec::from_iter((0..3).map(|node| lab.sandbox.path(&format!("copy-{node}"))));
-        let restore = Restore { checkpoint: Some("newest".into()), from, ..Restore::default() };
+        let restore = Restore { checkpoint: lab.last(), from, ..Restore::default() };
         crate::lab::interrupt("bootstrapping", |observe| {
             farline_admin::restore(&lab.name(), &restore, observe)
         });
@@ -269,7 +269,7 @@ fn a_restore_that_stops_once_it_has_cleared_the_map_lets_no_table_be_created() {
             let mut client = lab.client();
             client.tables().unwrap().iter().for_each(|table| client.drop_table(table).unwrap());
         } else {
-            succeed(&mut lab.farline("restore --checkpoint newest --from copy-0 copy-1 copy-2"));
+            succeed(&mut lab.farline("restore --checkpoint LAST --from copy-0 copy-1 copy-2"));
             assert!(lab.contents() == before);
         }
         succeed(&mut create());
@@ -283,7 +283,7 @@ fn a_restore_outlasts_a_pause_of_the_nodes_that_load() {
     let lab = Lab::new(3);
     lab.full_checkpoint();
     let (before, pids, mut has_paused) = (lab.contents(), lab.sandbox.processes(), false);
-    let forced = Restore { checkpoint: Some("newest".into()), force: true, ..Restore::default() };
+    let forced = Restore { checkpoint: lab.last(), force: true, ..Restore::default() };
     let restored = farline_admin::restore(&lab.name(), &forced, |progress| {
         if progress.stage == "loading" && progress.done_bytes > 0 && !std::mem::replace(&mut has_paused, true)
         {
@@ -305,16 +305,7 @@ fn a_named_checkpoint_is_restored_without_a_data_directory_that_cannot_be_listed
     let elsewhere = lab.sandbox.path("moved").with_extension(OsStr::from_bytes(b"\xff"));
     fs::rename(lab.disk(1), &elsewhere).unwrap();
     std::os::unix::fs::symlink(elsewhere, lab.disk(1)).unwrap();
-    let before_restore = crate::common::calm_map(&lab.name());
-    let mut forced =
-        farline_admin::Restore { checkpoint: Some("newest".into()), force: true, ..Default::default() };
-    let unnamed = farline_admin::restore(&lab.name(), &forced, |_| {});
-    let is_offered = unnamed.as_ref().is_err_and(|error| error.to_string().contains(&checkpoint));
-    assert!(
-        is_offered || crate::common::has_stepped_aside_since(&lab.name(), &before_restore),
-        "{unnamed:?}"
-    );
-    forced.checkpoint = Some(checkpoint);
+    let forced = Restore { checkpoint: Some(checkpoint), force: true, ..Restore::default() };
     let restored = farline_admin::restore(&lab.name(), &forced, |_| {}).unwrap();
     assert!(restored.damage.iter().any(|line| line.contains("listing failed")), "{restored:?}");
     assert!(lab.contents() == before);
@@ -341,6 +332,6 @@ fn a_smaller_node_keeps_room_for_the_checkpoint_through_a_change_of_map() {
         succeed(&mut lab.farline(command));
     }
     let large = add("large", "100MiB", 7);
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest --force"))["tables"][0], "graph");
+    assert_eq!(json(&mut lab.farline("restore --checkpoint LAST --force"))["tables"][0], "graph");
     crate::giving_up::end(&lab, vec![small, large]);
 }

@@ -31,7 +31,7 @@ fn a_checkpoint_under_load_is_one_state_and_comes_back_on_other_nodes_with_two_d
 
     assert!(lab.up(3).contains("farline restore"));
     assert!(lab.client().tables().unwrap().is_empty(), "a restore is always explicit");
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], name);
+    assert_eq!(json(&mut lab.farline("restore --checkpoint LAST"))["checkpoint"], name);
     let transfers = lab.transfers();
     assert!((least..=most).contains(&transfers), "{transfers} transfers, not {least} to {most}");
     succeed(&mut lab.farline("verify"));
@@ -55,7 +55,7 @@ fn a_power_cut_at_any_stage_leaves_a_good_checkpoint() {
         });
         assert_eq!(result.is_ok(), stage == "tidying", "{stage}: {result:?}");
         lab.up(3);
-        succeed(&mut lab.farline("restore --checkpoint newest"));
+        succeed(&mut lab.farline("restore --checkpoint LAST"));
         assert!(lab.contents() == if result.is_ok() { after } else { before }, "{stage}");
     }
 }
@@ -74,7 +74,7 @@ fn the_loss_of_every_replica_while_saving_fails_the_checkpoint_and_leaves_the_on
     wait_until("its files are gone", || lab.folders(0) == [first.as_str()]);
     lab.cut_power();
     lab.up(3);
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], first);
+    assert_eq!(json(&mut lab.farline("restore --checkpoint LAST"))["checkpoint"], first);
     assert!(lab.contents() == before);
     succeed(&mut lab.farline("checkpoint"));
 }
@@ -97,7 +97,7 @@ fn a_checkpoint_that_one_node_cannot_confirm_is_partial_since_a_restore_finds_it
 
     wait_until("another node has confirmed it", || lab.file(0, &second, "confirmed").exists());
     assert!((0..3).all(|node| lab.folders(node).contains(&first)), "the one before is kept");
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest --force"))["checkpoint"], second);
+    assert_eq!(json(&mut lab.farline("restore --checkpoint LAST --force"))["checkpoint"], second);
     assert!(lab.contents() == after);
     succeed(&mut lab.farline("checkpoint"));
 }
@@ -115,7 +115,7 @@ fn a_full_disk_fails_the_checkpoint_and_leaves_the_one_before() {
     });
     assert_eq!(lab.map().members.len(), 3);
     wait_until("its files are gone", || (0..3).all(|node| lab.folders(node) == [first.as_str()]));
-    succeed(&mut lab.farline("restore --checkpoint newest --force"));
+    succeed(&mut lab.farline("restore --checkpoint LAST --force"));
     assert!(lab.contents() == before);
 }
 

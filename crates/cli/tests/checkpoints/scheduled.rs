@@ -112,7 +112,7 @@ fn a_long_restore_holds_the_schedule_back_to_its_end() {
     succeed(&mut lab.farline("table create labels --records 1 label:u64"));
     wait_until("a checkpoint is taken", || !listed(&lab).is_empty());
     let wanted = RestoreTable {
-        checkpoint: Some("newest".into()),
+        checkpoint: lab.last(),
         table: "labels".into(),
         force: true,
         ..RestoreTable::default()
@@ -149,7 +149,7 @@ fn those_of_a_cluster_that_began_empty_do_not_displace_the_one_that_is_yet_to_be
     lab.client().create_table("other", &Schema::new().plain("label", Type::U64), 1).unwrap();
     let [_, second, third] = [(); 3].map(|()| scheduled(&lab));
     assert_eq!(listed(&lab), [&*old, &second, &third]);
-    fail(&mut lab.farline("restore --checkpoint newest --force"), &format!("without restoring {old}"));
+    fail(&mut lab.farline("restore --force"), crate::choosing::UNNAMED);
     succeed(&mut lab.farline(&format!("restore --force --checkpoint {old}")));
     assert!(lab.contents() == before);
 }
@@ -260,7 +260,7 @@ fn a_fast_clock_dates_no_checkpoint_in_the_future() {
     take(&lab, "");
     let listed = json(&mut lab.farline("checkpoint list"))["checkpoints"][0].take();
     for report in
-        [checkpoint_status(&lab), listed, json(&mut lab.farline("restore --checkpoint newest --force"))]
+        [checkpoint_status(&lab), listed, json(&mut lab.farline("restore --checkpoint LAST --force"))]
     {
         let taken = UNIX_EPOCH + Duration::from_millis(report["unix_milliseconds"].as_u64().unwrap());
         assert!(taken.elapsed().is_ok_and(|age| age.as_secs() < 3600), "{report}");

@@ -320,7 +320,7 @@ fn a_stop_that_wakes_beside_the_next_cluster_leaves_that_alone() {
         wait_until("the directory is free", || {
             lab.farline("up --nodes 3").output().unwrap().status.success()
         });
-        succeed(&mut lab.farline("restore --checkpoint newest"));
+        succeed(&mut lab.farline("restore --checkpoint LAST"));
         succeed(&mut lab.farline("update narrow 0.balance=42"));
     };
     assert!(!stop_with(&lab, "leaving", start_again).is_ok_and(|stopped| stopped.is_map_cleared));

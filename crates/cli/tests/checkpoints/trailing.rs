@@ -126,7 +126,7 @@ fn all_goes_on(fault: Fault, is_sequencer: bool) {
     }
     lab.cut_power();
     lab.up(3);
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], checkpoint.name);
+    assert_eq!(json(&mut lab.farline("restore --checkpoint LAST"))["checkpoint"], checkpoint.name);
     let restored = lab.transfers();
     assert!(transfers.contains(&restored), "{restored} transfers, not {transfers:?}");
 }
@@ -219,14 +219,14 @@ fn checkpoints_with_fewer_copies_replace_each_other_and_leave_the_full_one() {
     lab.cut_power();
     fs::remove_dir_all(lab.disk(0)).unwrap();
     lab.up(3);
-    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], short);
+    assert_eq!(json(&mut lab.farline("restore --checkpoint LAST"))["checkpoint"], short);
     assert!(lab.contents() == at_short);
 
     // With no good copy left, the full one is offered.
     for node in [1, 2] {
         let _ = fs::remove_file(lab.file(node, &short, "records"));
     }
-    fail(&mut lab.farline("restore --checkpoint newest --force"), &full.name);
+    fail(&mut lab.farline("restore --checkpoint LAST --force"), &full.name);
     succeed(&mut lab.farline(&format!("restore --force --checkpoint {}", full.name)));
     assert!(lab.contents() == at_full);
 }
@@ -272,7 +272,7 @@ fn a_restore_goes_on_without_a_member_that_trails() {
     lab.change_tables();
     let victim = member(&lab, 3);
     set_aside(&lab, &victim);
-    let damage = json(&mut lab.farline("restore --checkpoint newest --force"))["damage"].to_string();
+    let damage = json(&mut lab.farline("restore --checkpoint LAST --force"))["damage"].to_string();
     assert!(damage.contains(&victim.address.to_string()), "{damage}");
     assert!(lab.contents() == before);
 }

@@ -62,7 +62,7 @@ fn a_folder_that_was_never_marked_stays_while_it_is_the_last_good_copy() {
     interrupt("confirming", |observe| lab.client().checkpoint(observe));
     lab.cut_power();
     lab.up(3);
-    succeed(&mut lab.farline("restore --checkpoint newest"));
+    succeed(&mut lab.farline("restore --checkpoint LAST"));
     assert!(lab.contents() == before);
 }
 

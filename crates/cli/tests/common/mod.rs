@@ -200,6 +200,20 @@ pub fn json(command: &mut Command) -> Value {
     serde_json::from_str(succeed(command.arg("--json")).lines().last().unwrap()).unwrap()
 }
 
+/// The name of the last confirmed checkpoint anywhere in a folder, or else one that no checkpoint has.
+pub fn last_checkpoint(folder: &Path) -> String {
+    let below = fs::read_dir(folder)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter(|it| it.file_type().is_ok_and(|it| it.is_dir()));
+    let own = folder
+        .file_name()
+        .and_then(|it| it.to_str()?.strip_prefix("checkpoint-"))
+        .filter(|_| folder.join("confirmed").exists());
+    below.map(|it| last_checkpoint(&it.path())).fold(own.unwrap_or("0-0000000000000000-0-0").into(), Ord::max)
+}
+
 /// A folder that is the home, working and temporary directory of the commands run in it. So all that they
 /// leave behind can be found: files are in it, and processes name it in their environment.
 pub struct Sandbox {
@@ -227,10 +241,12 @@ impl Sandbox {
         self.folder.path().join(name)
     }
 
-    /// The `farline` command with these arguments, which are separated by spaces.
+    /// The `farline` command with these arguments, which are separated by spaces. `LAST` is the [last checkpoint](last_checkpoint) in it.
     pub fn farline(&self, arguments: &str) -> Command {
         let mut command = self.command();
-        command.args(arguments.split(' '));
+        let resolve =
+            |word: &str| if word == "LAST" { last_checkpoint(self.folder.path()) } else { word.into() };
+        command.args(arguments.split(' ').map(resolve));
         let starts_nodes = matches!(arguments.split(' ').next(), Some("up" | "node" | "start"));
         command.args((self.is_log_off && starts_nodes).then_some("--redo=off"));
         command

@@ -522,7 +522,7 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
 
     // What is left is saved, and comes back only by choice, and under a name that does not pass for the whole table's.
     crate::common::fail_midway(farline(&cluster).arg("stop"), "table \"tally\" has lost records");
-    fail(farline(&cluster).args(["restore", "--checkpoint=newest", "--force"]), "was taken after a salvage");
+    fail(farline(&cluster).args(["restore", "--force"]), "say which checkpoint");
     let damaged = farline_admin::checkpoints(cluster.name(), &[]).unwrap().checkpoints.remove(0).name;
     let restored = json(farline(&cluster).args(["restore", "--force", "--checkpoint", &damaged]));
     assert_eq!(restored["tables"], serde_json::json!(["damaged-in-salvage-tally", "healthy"]));

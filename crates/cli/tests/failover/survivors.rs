@@ -94,7 +94,7 @@ fn the_cluster_waits_for_a_lost_member_and_then_goes_on_from_its_copies() {
     wait_until_missed(&scene.cluster, 3);
     let preview = succeed(farline(&scene.cluster).arg("salvage"));
     assert!(preview.contains(&scene.sleeper.address.to_string()), "{preview}");
-    fail(farline(&scene.cluster).args(["restore", "--checkpoint=newest"]), "could still recover");
+    fail(farline(&scene.cluster).arg("restore"), "could still recover");
 
     signal(scene.sleeper.pid, Signal::CONT);
     scene.check_with(3);
@@ -181,7 +181,7 @@ fn when_the_last_two_members_die_for_good_a_salvage_loses_nothing() {
         (0..2).for_each(|_| _ = cluster.add_node().unwrap());
         wait_for_takeover(cluster);
         // That would go back to the checkpoint, and empty the one node that has more.
-        fail(farline(cluster).args(["restore", "--checkpoint=newest"]), "only a forced restore");
+        fail(farline(cluster).arg("restore"), "only a forced restore");
         salvage_everything(cluster, gone);
     });
 }

@@ -9,11 +9,15 @@ use serde_json::Value;
 use super::stepping::{MOVING, send};
 use super::{Scene, assert_modularity, common, fail, succeed};
 
+fn restoring(kept: &Path) -> String {
+    format!("restore --checkpoint {} --from", common::last_checkpoint(kept))
+}
+
 #[test]
 fn the_unfinished_runs_in_a_checkpoint_of_an_earlier_release_are_resumed() {
     let (scene, kept) = (Scene::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/louvain/format-2"));
     let disks = (0..3).map(|node| kept.join(format!("data/node-{node}")));
-    common::succeed(scene.command("restore --checkpoint newest --from").args(disks));
+    common::succeed(scene.command(&restoring(&kept.join("data"))).args(disks));
     std::os::unix::fs::symlink(kept.join("graph"), scene.sandbox.path("graph")).unwrap();
 
     let half =
@@ -38,7 +42,7 @@ fn the_unfinished_runs_in_a_checkpoint_of_an_earlier_release_are_resumed() {
 fn a_run_whose_files_an_earlier_release_has_misread_is_not_resumed() {
     let (scene, kept) =
         (Scene::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/louvain/format-2/misread"));
-    common::succeed(scene.command("restore --checkpoint newest --from").arg(Path::new(kept).join("disk")));
+    common::succeed(scene.command(&restoring(Path::new(kept))).arg(Path::new(kept).join("disk")));
     std::os::unix::fs::symlink(kept, scene.sandbox.path("misread")).unwrap();
     let resume = |graph| scene.start(&format!("louvain misread/{graph} --run {graph} --workers 2"));
     for (graph, reason) in
@@ -57,7 +61,7 @@ fn a_run_whose_files_an_earlier_release_has_misread_is_not_resumed() {
 fn a_run_whose_literal_names_were_merged_under_earlier_rules_is_not_resumed() {
     let (scene, kept) =
         (Scene::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/louvain/format-2/literal"));
-    common::succeed(scene.command("restore --checkpoint newest --from").arg(Path::new(kept).join("disk")));
+    common::succeed(scene.command(&restoring(Path::new(kept))).arg(Path::new(kept).join("disk")));
     std::os::unix::fs::symlink(kept, scene.sandbox.path("literal")).unwrap();
     fail(scene.start("louvain literal/graph --run literal --workers 1 --literal-names"), "as another graph");
 }

@@ -248,9 +248,9 @@ fn a_run_goes_on_from_a_checkpoint_that_was_taken_while_it_worked() {
     let expected = prepare(&scene);
     let mut run = scene.start_stepped(COMMAND);
     run.lead_to_the_commit_of(5).unwrap().let_begin();
-    succeed(scene.start("checkpoint"));
+    let name = common::json(&mut scene.command("checkpoint"))["name"].take();
     succeed(run.set_free());
-    succeed(scene.start("restore --checkpoint newest --force"));
+    succeed(scene.start(&format!("restore --force --checkpoint {}", name.as_str().unwrap())));
     let mut again = scene.start_stepped(COMMAND);
     assert!(again.next_step().unwrap().1 >= 5);
     assert_as_good(&expected, modularity(again.set_free()), &scene.read("out"));

@@ -95,7 +95,7 @@ fn after_a_power_cut_only_a_forced_restore_gives_the_logs_up() {
     (0..3).for_each(|machine| machines.power_off(machine));
     ["1", "2"].into_iter().for_each(|machine| remove_log(&machines, machine));
     machines.start_together(0..3);
-    let restore = "restore --checkpoint newest --confirm-ended";
+    let restore = "restore --checkpoint LAST --confirm-ended";
     fail(&mut machines.farline(1, restore), "redo logs may have later updates");
     succeed(&mut machines.farline(1, &format!("{restore} --force")));
     machines.await_output("get graph 7", "7: label=42");
@@ -114,6 +114,6 @@ fn after_a_power_cut_without_logs_nodes_that_keep_one_are_restored_as_any_others
     (0..3).for_each(|machine| machines.power_off(machine));
     start_with(&machines, "on");
     machines.await_output("status", "farline restore");
-    succeed(&mut machines.farline(1, "restore --checkpoint newest --confirm-ended"));
+    succeed(&mut machines.farline(1, "restore --checkpoint LAST --confirm-ended"));
     machines.await_output("get graph 7", "7: label=43");
 }

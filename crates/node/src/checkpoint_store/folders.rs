@@ -190,12 +190,6 @@ impl DataDirectory {
         earlier.iter().try_for_each(|(_, folder)| sequel::note(folder, saved))
     }
 
-    /// Lets the next checkpoint of a cluster that has gone back to `state` replace the note. Until then it stays.
-    pub fn forget_sequel(&self, state: StateId) -> Result<()> {
-        let _lock = self.lock();
-        sequel::pass_over(&self.folder(state))
-    }
-
     /// What its disk has beyond the reserve, if that says.
     pub fn free_bytes(&self) -> Option<i64> {
         crate::reserve::spare_bytes(&rustix::fs::statvfs(self.place.path()).ok()?)
@@ -341,7 +335,6 @@ pub fn list(
         others.iter().chain(&own).map(|path| real_path(path)).collect::<Result<_>>()?;
     let mut found = Vec::new();
     for directory in directories {
-        let is_in_others = others.iter().any(|other| real_path(other).is_ok_and(|it| it == directory));
         for (state, path) in folders(&directory)? {
             let manifest = Manifest::read(&path).and_then(|manifest| {
                 ensure!(manifest.state == state, "{} holds checkpoint {}", path.display(), manifest.state);
@@ -365,7 +358,6 @@ pub fn list(
                 earlier_origins,
                 is_scheduled,
                 path,
-                is_in_others,
                 state,
                 restored_from,
                 contents,

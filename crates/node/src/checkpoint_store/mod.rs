@@ -221,7 +221,6 @@ impl CheckpointStore {
                         data.map(|data| data.note_sequel(Saved::NoTables, |it| states.contains(&it)))
                             .transpose()?;
                     }
-                    Job::ForgetSequel(state) => data.map_or(Ok(()), |data| data.forget_sequel(state))?,
                     Job::Supersede { state, copies, uncounted, retention } => {
                         required(data)?.supersede(state, copies, &uncounted, &retention)?
                     }

@@ -1,7 +1,6 @@
-//! The note in a checkpoint's folder of what its cluster has saved since. A new or restored store does not know that.
+//! The note in a checkpoint's folder of what has been saved since. It keeps a store that has gone back from reviving an old stop.
 //!
-//! Its first line is a checkpoint's name, or `no tables`. A second says `passed over` once a restore has gone back to
-//! this folder. A release that does not know the file ignores it.
+//! Its first line is a checkpoint's name, or `no tables`. A release that does not know the file ignores it.
 
 use super::folders::{private, sync};
 use super::format::{SEQUEL, SEQUEL_DRAFT};
@@ -12,7 +11,6 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 
 const NO_TABLES: &str = "no tables";
-const PASSED_OVER: &str = "passed over";
 const BYTES_MAX: u64 = 256;
 
 fn text(folder: &Path) -> Option<String> {
@@ -26,17 +24,9 @@ pub fn read(folder: &Path) -> Option<Saved> {
     }
 }
 
-/// The first note stays, unless a restore has passed it over and a checkpoint has followed.
+/// The first note stays.
 pub fn note(folder: &Path, saved: Saved) -> Result<()> {
-    let is_passed_over = || text(folder).is_some_and(|it| it.lines().nth(1) == Some(PASSED_OVER));
-    if read(folder).is_some() && (saved == Saved::NoTables || !is_passed_over()) {
-        return Ok(());
-    }
-    write(folder, &line(saved))
-}
-
-pub fn pass_over(folder: &Path) -> Result<()> {
-    read(folder).map_or(Ok(()), |saved| write(folder, &format!("{}{PASSED_OVER}\n", line(saved))))
+    read(folder).map_or_else(|| write(folder, &line(saved)), |_| Ok(()))
 }
 
 fn line(saved: Saved) -> String {

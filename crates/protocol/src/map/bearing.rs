@@ -85,7 +85,6 @@ impl Configuration {
             proposed: self.proposed.max(used).max(own.map.epoch),
             opened: Some(Arc::clone(own)),
             is_for_restore: self.is_for_restore && is_own_cluster,
-            saved: self.saved.filter(|_| is_own_cluster),
             history: if is_own_cluster { self.history.max(own.map.history) } else { own.map.history },
             is_in_doubt: Rule::C10.holds(),
             given_up: [&own.lineage.given_up[..], &given_up].concat(),

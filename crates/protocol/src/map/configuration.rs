@@ -4,7 +4,6 @@ use super::arrangement::{Map, Member};
 use super::lineage::{GivenUp, Lineage};
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
-use crate::model::job::Saved;
 use crate::model::metadata::Cut;
 use crate::model::stop::{Bequest, Resumption, Will};
 use serde::{Deserialize, Serialize};
@@ -132,8 +131,6 @@ pub struct Configuration {
     pub will: Option<Will>,
     /// The last try at bringing that back unasked.
     pub resumption: Option<Resumption>,
-    /// What this cluster has last saved or restored, or else the one before it.
-    pub saved: Option<Saved>,
     /// The last few clusters that were given up on purpose. Nothing else makes a node forget its own (C10).
     pub given_up: Vec<GivenUp>,
     /// Whether a node has put the map back after the store had lost it. It may then not be the last, so none may follow.
@@ -182,8 +179,8 @@ impl Configuration {
     }
 
     /// The same, once a stop has ended the nodes.
-    pub fn left_by(&self, Will { bequest, is_for_restore, saved, .. }: Will) -> Configuration {
-        Configuration { stopped: Some(bequest), is_for_restore, saved, ..self.cleared() }
+    pub fn left_by(&self, Will { bequest, is_for_restore, .. }: Will) -> Configuration {
+        Configuration { stopped: Some(bequest), is_for_restore, ..self.cleared() }
     }
 
     /// The will of a stop that has ended the nodes of its map, and has yet to clear that.

@@ -26,7 +26,7 @@ pub const RESTORING: &str = "the cluster has an unfinished restore; wait for tha
 pub const RECORDS_ARE_DUE: &str = "the cluster's tables have yet to come back from a checkpoint, and `farline status` says what they wait for";
 /// Why a checkpoint that a restore has overtaken is given up. It would pass for newer than the one that was restored.
 pub const DISCARDED: &str = "a restore has discarded the state that was being saved";
-/// Why there is nothing to save. A checkpoint of nothing would pass for the newest at the next restore.
+/// Why there is nothing to save.
 pub const NO_TABLES: &str = "the cluster has no tables to save";
 /// Why a checkpoint fails, in the beginning of a sentence.
 pub const NO_ROOM: &str = "its disk has no room";
@@ -167,10 +167,10 @@ impl Marked {
     }
 }
 
-/// What a restore should find. The configuration store has it, since disks cannot say that they are not all there.
+/// What a cluster has saved after some checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Saved {
-    /// This checkpoint, or a later one that was confirmed while the store was away.
+    /// This checkpoint.
     Checkpoint(StateId),
     /// Nothing, since all tables had been dropped when the cluster was stopped.
     NoTables,
@@ -353,8 +353,6 @@ pub enum Job {
     NoteNoTables(Vec<StateId>),
     /// Report that a checkpoint has failed for this reason, until one is marked.
     NoteFailure(String),
-    /// Let the next checkpoint replace the note of what was saved after this one, since the cluster is going back to it.
-    ForgetSequel(StateId),
 }
 
 impl Job {
@@ -452,8 +450,6 @@ impl Digest {
 pub struct Folder {
     /// Where it is, on the machine that found it.
     pub path: PathBuf,
-    /// Whether that is in one of the further directories of [`Job::List`].
-    pub is_in_others: bool,
     /// The checkpoint.
     pub state: StateId,
     /// When it was taken: as its name says, unless the files were written before that.

@@ -5,7 +5,7 @@
 //! [`Will`], which is in the configuration store by then.
 
 use crate::model::ids::{CutNumber, Epoch, JobId};
-use crate::model::job::{Saved, StateId};
+use crate::model::job::StateId;
 use crate::model::reach::Origin;
 use serde::{Deserialize, Serialize};
 
@@ -58,14 +58,6 @@ pub struct Bequest {
     pub is_in_log: bool,
 }
 
-impl Bequest {
-    /// What a restore should find, unless the name is not one that this build knows.
-    pub fn saved(&self) -> Option<Saved> {
-        let otherwise = (!self.is_in_log).then_some(Saved::NoTables);
-        self.checkpoint.as_ref().map_or(otherwise, |name| name.parse().ok().map(Saved::Checkpoint))
-    }
-}
-
 /// What a stop is about to leave in the configuration store. Its command records this before the nodes are told to end,
 /// so that the next start finds the same whenever the command dies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,8 +72,6 @@ pub struct Will {
     pub bequest: Bequest,
     /// Whether that cluster's first tables must be a restore's.
     pub is_for_restore: bool,
-    /// What a restore should find.
-    pub saved: Option<Saved>,
 }
 
 /// One machine's try at restoring a [`Bequest`]. The others wait for as long as it changes.

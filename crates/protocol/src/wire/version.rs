@@ -127,7 +127,6 @@ impl Configuration {
                 Some(Vacancy { bequest, epoch }) => Ok(Configuration {
                     proposed: Epoch(epoch),
                     is_for_restore: bequest.checkpoint.is_some(),
-                    saved: bequest.saved(),
                     stopped: Some(bequest),
                     given_up: serde_json::from_slice::<Stored<Ancestry>>(bytes)
                         .map_or(Vec::new(), |it| it.configuration.given_up),
