@@ -152,8 +152,11 @@ until is_stopped; do
   # A stop is refused while the nodes are ending for another, and the supervisors speak only after that.
   for _ in {1..25}; do is_stopped || sleep 0.2 || true; done
 done
-! grep -oP 'checkpoint \K\S+(?= is confirmed)' "$folder/stop.out" >"$folder/checkpoint" ||
+if grep -q 'is confirmed' "$folder/stop.out"; then
+  # Somebody else's stop has told only them its name. Names rise with time.
+  printf '%s\n' "$folder"/data/*/checkpoint-*/confirmed | sed -E 's|.*/checkpoint-(.*)/confirmed|\1|' | sort | tail -1 >"$folder/checkpoint"
   echo "farline.sbatch: the next job can begin with \`farline restore --checkpoint $(cat "$folder/checkpoint") --from $folder/data/*\`"
+fi
 
 # A command that has been refused an update gets a moment to end in its own way.
 for _ in {1..25}; do ! is_running $command || sleep 0.2; done

@@ -9,4 +9,6 @@ had not been heard of, but not for one that had shown life and had no worker the
 **Fix.** Before the output, the roll call also waits for each absent part whose place some process holds (650a5168). It waits until
 10 s from the worker's own start at most, so a part that died later in a run delays nothing.
 
+**Left.** A run on a generated graph calls no roll, so its late part still fails in this way. The others write all the output.
+
 **Test.** `a_run_that_is_resumed_at_its_output_waits_for_the_workers_of_a_part_that_has_come` in `crates/cli/tests/louvain/publishing.rs`.

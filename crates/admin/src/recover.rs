@@ -127,7 +127,12 @@ pub(crate) fn carry_out(
     mut progress: impl FnMut(&str),
 ) -> Result<Recovered> {
     let mut client = rpc::open_without_map(cluster)?;
-    let (mut heard_at, mut refused_at, mut lost) = (Instant::now(), None, None);
+    // A short recovery may be over before it has been asked what it loses.
+    let flags = [("--force", order.is_forced), ("--empty", order.is_empty)];
+    let is_offered =
+        |it: &Prospect| flags.iter().all(|&(flag, is)| it.options.iter().any(|it| it == flag) == is);
+    let mut lost = ask(&mut client, first, None).filter(is_offered).and_then(|it| it.recovery_loses);
+    let (mut heard_at, mut refused_at) = (Instant::now(), None);
     loop {
         let stored = stored(cluster)?;
         if stored.map().is_some_and(|map| first.map().is_none_or(|old| old.cluster != map.cluster)) {

@@ -74,7 +74,8 @@ fn three_nodes_find_each_other_through_etcd_serve_and_are_restored() {
     };
     nodes.into_iter().for_each(kill);
     let nodes = ["a", "d", "e"].map(start);
-    succeed(&mut farline("restore --checkpoint LAST"));
+    fail(&mut farline("restore --checkpoint LAST"), "redo logs may have later updates");
+    succeed(&mut farline("restore --checkpoint LAST --force"));
     assert!(succeed(client.env(RESTORED_VARIABLE, "yes")).contains("1 passed"));
     nodes.into_iter().for_each(kill);
 }

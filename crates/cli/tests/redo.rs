@@ -554,6 +554,19 @@ fn a_restore_leaves_alone_the_logs_of_a_later_cluster_than_the_store_names() {
 }
 
 #[test]
+fn nodes_with_too_little_memory_for_their_logs_say_so_and_lose_nothing() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+    let run = |steps: &[&str]| steps.iter().fold(String::new(), |_, it| succeed(&mut farline(it)));
+    run(&["up --nodes 3", "table create t --records 1000000 a:u64", "update t 7.a=5", "sync"]);
+    cut_power(&sandbox);
+    fail(&mut farline("up --nodes 3 --memory 8MiB"), "start them with more");
+    cut_power(&sandbox);
+    assert_eq!(run(&["up --nodes 3", "get t 7"]).trim(), "7: a=5");
+    run(&["down"]);
+}
+
+#[test]
 fn a_salvage_goes_on_without_three_disks_and_its_losses_outlast_a_power_cut() {
     let mut logged = Logged::start(5);
     logged.confirm_a_total();

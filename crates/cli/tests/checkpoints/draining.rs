@@ -1,4 +1,6 @@
 //! `farline drain` says that a node has left only if it has.
+//!
+//! The nodes that these tests add have no disks, so in a cluster with logs a drain would wait for them.
 
 use std::process::{Child, Stdio};
 use std::thread;
@@ -22,7 +24,7 @@ fn cramp(lab: &Lab) -> (Child, Member) {
 
 #[test]
 fn a_drain_that_cannot_go_on_is_reported_as_unfinished() {
-    let lab = Lab::new(3);
+    let lab = Lab::unlogged(3);
     let (small, member) = cramp(&lab);
     fail_midway(&mut lab.farline(&format!("drain {}", member.address)), "none is moving");
     end(&lab, vec![small]);
@@ -30,7 +32,7 @@ fn a_drain_that_cannot_go_on_is_reported_as_unfinished() {
 
 /// The map first loses the node, and then gains its successor. A command that `is_paused` sees only the second.
 fn start_again_during_its_drain(is_paused: bool) {
-    let lab = Lab::new(3);
+    let lab = Lab::unlogged(3);
     let (small, Member { id, address, pid, .. }) = cramp(&lab);
     let mut drain = lab.farline(&format!("drain {address}"));
     let drain = drain.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
@@ -76,7 +78,7 @@ fn nor_if_it_sleeps_until_the_shards_have_their_replicas_again() {
 }
 
 fn salvage_during_a_drain(is_made_good: bool) {
-    let lab = Lab::new(3);
+    let lab = Lab::unlogged(3);
     let (small, Member { id, address, .. }) = cramp(&lab);
     let mut drain = lab.farline(&format!("drain {address}"));
     let drain = drain.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

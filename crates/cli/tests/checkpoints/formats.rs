@@ -65,7 +65,7 @@ fn assert_restores(sample: &str, tables: Vec<(&str, u64, Schema)>) {
     let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/checkpoints").join(sample);
     let disks = Vec::from_iter((0..5).map(|node| kept.join(format!("data/node-{node}"))));
     let folder = fs::read_dir(&disks[0]).unwrap().map(|entry| entry.unwrap().file_name()).max().unwrap();
-    let lab = Lab { sandbox: Sandbox::without_log() };
+    let lab = Lab { sandbox: Sandbox::new() };
     lab.up(3);
     let restore = format!("restore --checkpoint {}", crate::common::last_checkpoint(&kept));
     let restored = json(lab.farline(&restore).arg("--from").args(disks));

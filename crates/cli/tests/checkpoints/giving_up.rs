@@ -39,7 +39,7 @@ pub fn end(lab: &Lab, nodes: Vec<Child>) {
 
 #[test]
 fn the_survivors_of_a_lost_shard_keep_their_records_through_a_restore_that_finds_no_checkpoint() {
-    let lab = Lab::new(5);
+    let lab = Lab::unlogged(5);
     let (nodes, map) = (lose_a_shard(&lab, "--nodes 5"), lab.map());
     fail(&mut lab.farline("restore --checkpoint LAST"), "farline salvage");
     fail(&mut lab.farline("restore --checkpoint LAST --force"), "no node has checkpoint");
@@ -53,7 +53,7 @@ fn the_survivors_of_a_lost_shard_keep_their_records_through_a_restore_that_finds
 
 #[test]
 fn it_takes_force_to_give_survivors_up_for_a_checkpoint_that_nodes_outside_the_map_have() {
-    let lab = Lab::new(5);
+    let lab = Lab::unlogged(5);
     lab.full_checkpoint();
     let (before, nodes) = (lab.contents(), lose_a_shard(&lab, "--nodes 5"));
     fail(&mut lab.farline("restore --checkpoint LAST"), "may still hold records");
@@ -119,7 +119,7 @@ fn a_restore_keeps_the_old_number_of_shards_if_more_would_not_fit() {
 
 #[test]
 fn survivors_are_not_given_up_for_a_copy_that_only_a_draining_node_has() {
-    let lab = Lab::new(5);
+    let lab = Lab::unlogged(5);
     let (checkpoint, map) = (lab.full_checkpoint(), calm_map(&lab.name()));
     let disk = |member: MemberIndex| map.members[member.index()].machine["local-".len()..].parse().unwrap();
     let survivor = map.indexes().find(|it| !map.placement(ShardId(0)).serving().contains(it)).unwrap();

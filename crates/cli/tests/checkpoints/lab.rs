@@ -81,7 +81,16 @@ fn tables(client: &mut Client) -> [Table; 2] {
 
 impl Lab {
     pub fn new(nodes: usize) -> Lab {
-        let lab = Lab { sandbox: Sandbox::without_log() };
+        Lab::in_sandbox(Sandbox::new(), nodes)
+    }
+
+    /// For what is different if only checkpoints outlast the nodes.
+    pub fn unlogged(nodes: usize) -> Lab {
+        Lab::in_sandbox(Sandbox::without_log(), nodes)
+    }
+
+    fn in_sandbox(sandbox: Sandbox, nodes: usize) -> Lab {
+        let lab = Lab { sandbox };
         lab.up(nodes);
         create_tables(&mut lab.client());
         lab
@@ -141,7 +150,7 @@ impl Lab {
         succeed(&mut self.farline(&format!("up --nodes {nodes} --disorder harsh")))
     }
 
-    /// Kills every node at once, and returns when all have gone.
+    /// Kills every node at once, and returns when all have gone. Any redo logs are lost too, so that only checkpoints are left.
     pub fn cut_power(&self) {
         let pids = self.sandbox.processes();
         pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
@@ -154,6 +163,8 @@ impl Lab {
         wait_until("every node has ended", || {
             !pids.iter().any(|pid| has_threads(pid) || is_ending(pid)) && self.sandbox.processes().is_empty()
         });
+        let disks = fs::read_dir(self.sandbox.path("lab/data")).into_iter().flatten().flatten();
+        disks.for_each(|disk| _ = fs::remove_dir_all(disk.path().join("redo")));
     }
 
     /// What a restore is given for the last confirmed checkpoint.

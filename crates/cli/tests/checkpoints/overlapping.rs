@@ -246,7 +246,7 @@ const SLOW_DISK: &str = r#"
 
 /// Returns the file that releases the disk too.
 fn lab_with_a_slow_disk() -> (Lab, std::path::PathBuf) {
-    let lab = Lab { sandbox: Sandbox::without_log() };
+    let lab = Lab { sandbox: Sandbox::new() };
     let [source, shim, release] = ["slow.c", "slow.so", "release"].map(|name| lab.sandbox.path(name));
     std::fs::write(&source, SLOW_DISK).unwrap();
     let mut compiler = std::process::Command::new("cc");

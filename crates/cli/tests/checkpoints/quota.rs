@@ -13,7 +13,7 @@ use crate::lab::{Lab, create_tables, interrupt};
 
 /// Three nodes, with this library preloaded.
 pub fn lab_with(source: &str) -> Lab {
-    let lab = Lab { sandbox: Sandbox::without_log() };
+    let lab = Lab { sandbox: Sandbox::new() };
     let [folder, quota, shim] = ["", "quota", "shim.so"].map(|name| lab.sandbox.path(name));
     fs::write(lab.sandbox.path("shim.c"), source).unwrap();
     let (paths, compile) =

@@ -31,8 +31,16 @@ fn read_at_snapshots_from_within(name: &str, run: impl FnOnce(&str, &mut dyn FnM
 #[test]
 fn a_snapshot_from_within_a_restore_is_too_old_for_a_client_that_has_not_heard_of_its_end() {
     read_at_snapshots_from_within("sevens", |cluster, observe| {
-        restore(cluster, &Restore { checkpoint: lab.last(), force: true, ..Restore::default() }, observe)
-            .unwrap();
+        restore(
+            cluster,
+            &Restore {
+                checkpoint: Some(crate::common::last_checkpoint(cluster.as_ref())),
+                force: true,
+                ..Restore::default()
+            },
+            observe,
+        )
+        .unwrap();
     });
 }
 
@@ -42,7 +50,7 @@ fn so_is_one_from_within_the_restore_of_one_table() {
         read_at_snapshots_from_within(name, |cluster, observe| {
             let (table, new_name) = ("sevens".into(), Some(name.into()));
             let wanted = RestoreTable {
-                checkpoint: lab.last(),
+                checkpoint: Some(crate::common::last_checkpoint(cluster.as_ref())),
                 table,
                 new_name,
                 force: true,

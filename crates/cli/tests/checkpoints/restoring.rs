@@ -107,7 +107,7 @@ pub fn restart(lab: &Lab, node: usize, arguments: &str) -> Child {
 
 #[test]
 fn after_a_power_cut_the_nodes_wait_until_a_restore_bootstraps_the_cluster_anew() {
-    let lab = Lab::new(5);
+    let lab = Lab::unlogged(5);
     lab.full_checkpoint();
     let (before, old_map, mut old_client) = (lab.contents(), lab.map(), lab.client());
     lab.cut_power();

@@ -80,9 +80,10 @@ fn a_run_whose_disk_was_full_is_written_by_the_same_command_without_being_done_a
 #[test]
 fn a_run_that_is_resumed_at_its_output_waits_for_the_workers_of_a_part_that_has_come() {
     let scene = Scene::new();
-    let command = |part| {
-        format!("louvain --vertices 3000 --workers 1 --run test --parts 2 --part {part} --out out{part}")
-    };
+    let command =
+        |part| format!("louvain graph{part} --workers 1 --run test --parts 2 --part {part} --out out{part}");
+    scene.write("graph0", "0 1\n1 2\n2 0\n");
+    scene.write("graph1", "3 4\n4 5\n5 3\n");
     scene.make_shim(include_str!("full_disk.c"));
     [0, 1]
         .map(|part| scene.start_with_shim(&command(part)))

@@ -22,9 +22,9 @@ pub struct Leader {
     /// An operator's, and when it was last repeated.
     order: Option<(Time, Order)>,
     round: Option<Round>,
-    /// How many rounds have failed, why the last did, and when the next may begin.
+    /// How many rounds have failed, why the last did, whether that is lasting, and when the next may begin.
     failures: u32,
-    setback: Option<(String, Time)>,
+    setback: Option<(String, bool, Time)>,
     shard_count_min: u16,
     next_look: Time,
 }
@@ -57,12 +57,12 @@ impl Leader {
                         Prospect { phase: Phase::Recovering, reason, recovery_loses, ..Prospect::default() }
                     }
                 }
-                Err(Setback { reason, shard_count }) => {
+                Err(Setback { reason, shard_count, is_lasting }) => {
                     tracing::warn!("the recovery must begin again, since {reason}");
                     round.dismiss(&mut self.muster);
                     let pause = SILENCE_LIMIT * (1 << self.failures.min(DOUBLINGS_MAX));
                     (self.round, self.setback, self.failures) =
-                        (None, Some((reason, now + pause)), self.failures + 1);
+                        (None, Some((reason, is_lasting, now + pause)), self.failures + 1);
                     (self.shard_count_min, self.next_look) = (shard_count.max(self.shard_count_min), now);
                 }
             }
@@ -107,7 +107,7 @@ impl Leader {
     fn look(&mut self, shared: &mut Shared, store: &mut ConfigStore) -> Prospect {
         let (now, stored) = (shared.now, store.known.clone());
         self.order.take_if(|(moment, it)| now >= *moment + LEADER_PATIENCE || it.outage != stored.outage());
-        self.setback.take_if(|(_, until)| now >= *until);
+        self.setback.take_if(|(.., until)| now >= *until);
         let order = self.order.as_ref().map(|(_, order)| order);
         let findings = Findings::new(&stored, self.muster.present().collect(), self.shard_count_min);
         let reading = |reason: String| Prospect { reason, ..Prospect::default() };
@@ -118,7 +118,10 @@ impl Leader {
         unread.retain(|address| order.is_none_or(|order| !order.without.contains(address)));
         if !unread.is_empty() {
             return reading(format!("the nodes at {} are reading their disks", list(&unread)));
-        } else if let Some((reason, _)) = &self.setback {
+        } else if let Some((reason, true, _)) = &self.setback {
+            let refusal = order.map(|_| reason.clone());
+            return Prospect { refusal, recovery_loses: None, ..findings.prospect(reason.clone()) };
+        } else if let Some((reason, ..)) = &self.setback {
             return reading(format!("the last try has failed, since {reason}"));
         } else if !store.has_settled() || now < store.proposal_seen_at + SILENCE_LIMIT {
             // C10: members that live may yet put a later map back. A rival's round is left the time to show itself too.

@@ -28,11 +28,13 @@ pub struct Setback {
     pub reason: String,
     /// How many shards the cluster has turned out to have.
     pub shard_count: u16,
+    /// Whether every try with these nodes will end so.
+    pub is_lasting: bool,
 }
 
 impl From<String> for Setback {
     fn from(reason: String) -> Setback {
-        Setback { reason, shard_count: 0 }
+        Setback { reason, shard_count: 0, is_lasting: false }
     }
 }
 
@@ -277,7 +279,11 @@ impl Round {
     ) -> Result<Stage, Setback> {
         let (findings, shard_count, history) = (self.findings(stored), catalog.facts.shards, self.history);
         if verdict.state.is_some() && shard_count != verdict.shard_count {
-            return Err(Setback { reason: "some shards are on no disk".into(), shard_count });
+            return Err(Setback {
+                reason: "some shards are on no disk".into(),
+                shard_count,
+                is_lasting: false,
+            });
         }
         // The new cluster descends from the old one's checkpoints as if it had restored the last, and so may replace them.
         let restore_began = catalog.facts.last_restore.as_ref().map_or(0, |it| it.began);
@@ -300,7 +306,9 @@ impl Round {
             Vec::from_iter(chains.iter().map(|it| Vec::from_iter(it.iter().map(|it| (it.0, it.2)))));
         let (encoded, shard_bytes) = (catalog.encode(), catalog.into_metadata(map.began).shard_bytes());
         let map = Arc::new(map.place_on_disks(&sources, shard_bytes).map_err(|shard| {
-            format!("no node whose disk has shard {shard} has the memory for it; start them with more")
+            let reason =
+                format!("no node whose disk has shard {shard} has the memory for it; start them with more");
+            Setback { is_lasting: true, ..reason.into() }
         })?);
         let kept = verdict.state.map(|(_, cut)| cut);
         let receipt =
