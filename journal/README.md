@@ -98,6 +98,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [stocktaking.md](stocktaking.md): why nearly every batch of `bounded` waited for a value, and how the arbiter gets them in bulk.
 - [overlapping-cuts.md](overlapping-cuts.md): cuts that overlap, and acknowledgements that are pushed.
 - [power-cuts.md](power-cuts.md): power cuts on five machines.
+- [one-way-to-come-back.md](one-way-to-come-back.md): what the redo log has replaced, and what it has not.
 - [stopping-with-a-log.md](stopping-with-a-log.md): `sync`, clients that are left behind, and stops.
 - [trios.md](trios.md): few trios of replicas.
 - [two-lock-words.md](two-lock-words.md): a lock is any two of three words.
@@ -604,6 +605,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 403: the advice for a checkpoint that is later than the logs served the older state](bugs/bug-403-older-logs-served-before-a-restore.md)
 - [Bug 404: one hung disk failed a stop, and stuck logs held a restore up in silence](bugs/bug-404-hung-disk-fails-a-stop.md)
 - [Bug 405: a node could void the note of its own last map](bugs/bug-405-note-voided-by-its-own-map.md)
+- [Bug 406: a restore that was not forced deleted the logs of nodes that had just started](bugs/bug-406-early-restore-deletes-the-logs.md)
 - [Bug 369: a resumed run finished its old graph if a share was behind a link](bugs/bug-369-resumed-run-finishes-an-old-graph.md)
 - [Bug 370: `louvain` cut small components up](bugs/bug-370-small-components-are-cut-up.md)
 - [A slow transaction never committed beside a busy writer](bugs/bug-381-slow-transaction-starves.md)

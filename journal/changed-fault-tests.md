@@ -32,7 +32,7 @@ Without P8 or P14 none of the 12 does, so no rule is known that only the first o
 | The tests of held writes, and of relying on the local node's polls, are deleted. | So are those mechanisms. The test of a frozen peer keeps its checks. |
 | The arbiter's stream has 1,000 new counters in a cut, for 5,000, and the pacer's round trip is 10 ms, for 5. | These are milder, but they test policies that have changed, and have no faults. |
 
-The tests of checkpoints, the witness, the known issues and the short walks now run with `--redo off`, which was the default when they
+The known issues, the newcomer, the audit's restores and the tests of checkpoints that start nodes by hand or on small disks run with `--redo off`, which was the default when they
 were written. Their checks are the same, but they say nothing of today's default.
 
 ## Tests that were wrong
@@ -49,6 +49,25 @@ were written. Their checks are the same, but they say nothing of today's default
 - `a_checkpoint_keeps_the_logs_from_coming_back_by_themselves_only_if_it_has_later_updates` ran the two commands of bug 403. It now requires that the first is refused, and reads during the one that is advised.
 - `logs_from_before_a_time_without_any_do_not_come_back_by_themselves` now expects the later checkpoint to be named, and a plain `recover` to be refused.
 - The story `a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log` now requires that the order has `--force`.
+
+## Restores by name
+
+These follow [the deletions](one-way-to-come-back.md). Paths are in `crates/cli/tests/checkpoints`.
+
+| Tests | Change |
+|---|---|
+| All six of `counted_room.rs`, and in `keeping.rs` two `the_oldest_goes_first` and four `room_for_two_is_enough` | Deleted with removal for room. A new one has a stop refused for room, and succeed after a removal by hand. |
+| The other tests of small disks and quotas, and the newcomer's | They require that nothing goes, and the words "has no room". The one of a schedule removes a checkpoint by hand. |
+| In `choosing.rs`: `nor_is_a_later_one_of_another_cluster`, `a_trial_copy_of_the_cluster_is_another_cluster`, `copies_in_which_nothing_is_found_are_not_passed_over`, `a_new_store_learns_from_the_disks_that_their_newest_is_not_the_last` and `even_if_somebody_has_looked_at_the_older_one_in_between` | Deleted with `newest`. |
+| Three of the four in `unreadable.rs`, `survivors_are_not_given_up_while_the_disk_of_one_cannot_be_read`, and half of `a_named_checkpoint_is_restored_without_a_data_directory_that_cannot_be_listed` | Deleted. They required that `newest` is refused while a disk cannot be listed. |
+| In `awaiting.rs`: `a_restored_clusters_checkpoint_is_its_own_though_the_store_has_missed_it`, and two in which dropped tables are not offered. The known issue of a scratch table. | Deleted with the store's record. The last checkpoint is always offered by name. |
+| The rest that expected `newest` to be refused, here and in `failover` | They require that a restore with no name is refused. `an_older_one_is_not_taken_while_the_last_is_away` keeps only its half with a stop. |
+| `status_advises_no_empty_start_if_a_checkpoint_has_reached_the_disks_since_the_nodes_started` | Weaker: while the disks are away, `status` only warns that some may be. |
+| `a_restore_takes_the_checkpoint_that_has_replaced_the_one_it_checked` | It now requires that the named one is kept and restored. |
+| All others that said `newest`, in every suite | They give the last confirmed name. The walk's operator without logs so knows that name even while its disks are away. |
+| `a_restore_keeps_the_old_number_of_shards_if_more_would_not_fit` | It waits by `--nodes 5` in place of a roll call. |
+| `crates/cli/tests/etcd.rs` | It relied on bug 406, and now requires a refusal without `--force`. |
+| Those on `Lab::new`, the witness and the short walks | They keep logs now. `Lab::cut_power` loses those. The witness's last restore is forced, and follows a recovery or takes its place. |
 
 ## The crowd of stopped writers
 

@@ -70,7 +70,6 @@ which needs a repair without the log too. In seed 31, etcd did not answer after 
 
 ## What is left
 
-- The design's last step is not done. Guessing the newest checkpoint, restoring a cluster that does not serve, resuming and removal for room all remain, since `--redo off`, Slurm and a stuck log still use them.
-  The table above is the price of having two ways to come back.
+- [Another entry](one-way-to-come-back.md) has the design's last step.
 - A log in a folder of its own (`--redo DIRECTORY`) is not marked when the log is turned off.
 - After a stop into the logs, nodes that are started by hand with `--redo off` do not say that the logs are what they wait for.

@@ -41,7 +41,7 @@ fn an_older_one_is_not_taken_while_the_last_is_away() {
 /// The store is new, and every disk in reach was away when the last checkpoint was taken. So nothing tells of that.
 #[test]
 fn nor_is_one_that_only_seems_to_be_the_last() {
-    let lab = Lab::new(3);
+    let lab = Lab::unlogged(3);
     let older = take(&lab, "");
     succeed(Command::new("cp").arg("-a").args(["lab/data", "away"].map(|it| lab.sandbox.path(it))));
     lab.change_tables();

@@ -237,7 +237,7 @@ fn a_restarted_sequencer_counts_from_the_last_checkpoint_and_not_from_its_start(
 
 #[test]
 fn a_newcomer_counts_on_from_where_the_members_are_though_there_is_no_checkpoint_yet() {
-    let (lab, founded) = (Lab::new(3), Instant::now());
+    let (lab, founded) = (Lab::unlogged(3), Instant::now());
     // The difference must be more than a request takes.
     std::thread::sleep(Duration::from_secs(2));
     let node =
