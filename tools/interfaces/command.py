@@ -1,5 +1,6 @@
 """Times one feature through the command, for table.py. That is one call, from its start to its end."""
 
+import os
 import re
 import subprocess
 import time
@@ -35,12 +36,14 @@ def arguments(feature: str, size: int, pool: Ids, file: str) -> list[str] | None
         case "checkpoint":
             return ["checkpoint"]
         case "restore":
-            return ["restore", "--force", "--checkpoint=newest"]
+            return ["restore", "--force"]
     return None
 
 
 def run(program: Path, given: list[str], feature: str, ids: Ids, records: Records) -> list[float]:
     """Checks what it prints against the table's `records`, and returns what a worker would print."""
+    if feature == "restore":
+        given = [*given, "--checkpoint", os.environ["CHECKPOINT"]]
     started = time.perf_counter()
     output = subprocess.check_output([program, *given], text=True)
     seconds = time.perf_counter() - started

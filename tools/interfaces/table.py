@@ -91,12 +91,12 @@ class Lab:
             self.farline("export", "graph", file, f"--ids=0..{size}")
         self.load(self.first)
         if feature == "restore":
-            self.client.checkpoint()
+            os.environ["CHECKPOINT"] = self.client.checkpoint()["name"]
             self.load(self.new[:1000])
         timing = timer()
         if feature == "checkpoint":
             self.load(self.new[:1000])
-            self.farline("restore", "--force", "--checkpoint=newest")
+            self.farline("restore", "--force", f"--checkpoint={self.client.status()['checkpoint']['last']}")
         elif file and feature == "export":
             self.load(self.new)
             self.farline("load", "graph", file)

@@ -210,7 +210,7 @@ static size_t call(const char *feature) {
     } else if (IS("checkpoint")) {
         OK(farline_checkpoint(client, NULL, NULL, &json));
     } else if (IS("restore")) {
-        OK(farline_restore(getenv("FARLINE_CLUSTER"), &(FarlineRestore){.checkpoint = "newest", .force = true}, NULL, NULL, &json));
+        OK(farline_restore(getenv("FARLINE_CLUSTER"), &(FarlineRestore){.checkpoint = getenv("CHECKPOINT"), .force = true}, NULL, NULL, &json));
     } else {
         call_in_group(feature, ids);
     }

@@ -132,7 +132,7 @@ class Worker:
         self.client.checkpoint()
 
     def restore(self, _: Ids) -> None:
-        farline.restore(checkpoint="newest", force=True)
+        farline.restore(checkpoint=os.environ["CHECKPOINT"], force=True)
 
     def barrier(self, _: Ids) -> None:
         self.view.barrier()

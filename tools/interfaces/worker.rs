@@ -125,7 +125,11 @@ impl Worker {
             ("restore", _) => {
                 farline_admin::restore(
                     &client.cluster(),
-                    &Restore { checkpoint: Some("newest".into()), force: true, ..Restore::default() },
+                    &Restore {
+                        checkpoint: std::env::var("CHECKPOINT").ok(),
+                        force: true,
+                        ..Restore::default()
+                    },
                     |_| {},
                 )?;
             }

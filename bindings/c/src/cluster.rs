@@ -135,7 +135,7 @@ pub unsafe extern "C" fn farline_restore(
     })
 }
 
-/// Brings back one `table`, by default from the newest checkpoint that has it. The others stay as they are, and in use.
+/// Brings back one `table` from a checkpoint. The others stay as they are, and in use.
 /// `new_name` is optional. Here `force` gives up only a table that has the name, which clients must then open again.
 /// `nodes` and `confirm_ended` must be left zero.
 #[unsafe(no_mangle)]

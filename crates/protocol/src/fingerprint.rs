@@ -119,6 +119,7 @@ const FINGERPRINTS: &[&str] = &[
     "ef65f58dd1be5aa1",
     "5fa7fab3719e6e2c",
     "ba538d3b57c0c889",
+    "0f23301b0e8a03c4",
 ];
 
 #[test]

@@ -196,7 +196,7 @@ fn no_table_takes_a_name_that_a_restore_is_about_to_give() {
 fn checkpoint_around_a_forced_restore(lab: &Lab, stage: &str) -> (String, farline::Result<Checkpoint>) {
     let first = lab.full_checkpoint();
     lab.change_tables();
-    let mut order = Some(Restore { checkpoint: Some(first.clone()), ..forced(&lab) });
+    let mut order = Some(Restore { checkpoint: Some(first.clone()), ..forced(lab) });
     let overtake = |progress: Progress| {
         if let Some(order) = order.take_if(|_| progress.stage == stage) {
             restore(&lab.name(), &order, |_| {}).unwrap();
