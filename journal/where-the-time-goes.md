@@ -211,6 +211,23 @@ The next questions are these.
 2. What do the arbiter's stocktaking and `louvain`'s fewer meetings gain?
 3. Is the rate kept after machines are lost, now that the steadiest members are the spares?
 
+### The seventh look
+
+This draw lost 7% of its time, and one machine up to 64%. The relay's and the arbiter's settings took turns, and their own entries have those figures. These are single runs of `f3a92c5e`, and none had a violation.
+
+| Run | M moves/s | Move p50 / p99, ms | Queue, lock, post, commit | Longest wait, s |
+| --- | --: | --- | --- | --: |
+| `moves`, 128 million records, 12 s | 5.64 | 108 / 375 | 1, 20, 34, 58 | 2.4 |
+| `bounded`, the same, 16 s | 2.92 | 207 / 1,560 | 27, 28, 34, 144 | 5.2 |
+| `moves`, 2 billion records, 140 s with the faults below | 6.64 | 86 / 310 | 15, 11, 31, 45 | 3.7 |
+
+`louvain` of 125 million vertices took **53.1 s**. Loading 2 billion records took 108 s, and set nobody aside. Calm stretches of the long run made 7 to 8.5 million a second.
+
+| Fault | Rate before | Longest wait on other machines | 80% of the rate after | Three copies after |
+| --- | --: | --: | --- | --- |
+| A member is frozen for 3 s. | 7.0 M | 2.6 s | 5.2 s | |
+| A witness and another are cut off and killed. The sequencer was meant, but its role had just moved. | 7.9 M | 2.1 s | 35 s, with 50% until then | 35 s |
+
 ## One machine
 
 This is `0dc8cf44` in turn with 3f631199 on 32 quiet cores, with five nodes and three runs of 4 s each.
