@@ -30,7 +30,7 @@ use crate::wire::occupancy::Occupancy;
 use crate::wire::scope::Scope;
 use crate::wire::tags;
 use farline_verbs::sizes::GRID_MIN;
-use farline_verbs::{Fault, Key, Outbox, Peer};
+use farline_verbs::{Fault, Key, Outbox, Peer, WorkRequest};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -125,22 +125,11 @@ impl Acknowledgements {
         }
     }
 
-    pub fn on_response(&mut self, shared: &mut Shared, part: usize, mut words: &[u64], queues: &mut Queues) {
-        let mut settled = BatchNumber(0);
-        if let (POLL, [first, rest @ ..], true) = (part, words, self.may_lag) {
-            (settled, words) = (BatchNumber(*first), rest);
-        }
+    pub fn on_response(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
         match (part, words) {
-            (POLL, &[closed, last_change, outcomes_issued, ref outcomes @ ..]) => {
-                let news = Acknowledgement {
-                    closed: BatchNumber(closed),
-                    settled,
-                    last_change: CutNumber(last_change),
-                    outcomes_issued,
-                    first_outcome: self.polling.take().unwrap_or(u64::MAX),
-                    outcomes: outcomes.to_vec(),
-                };
-                self.learn(shared, queues, &news);
+            (POLL, _) => {
+                let first_outcome = self.polling.take().unwrap_or(u64::MAX);
+                self.take_news(shared, queues, words, first_outcome);
                 self.plan_poll(shared.now);
             }
             (LISTEN, _) => match message::decode(words) {
@@ -150,15 +139,43 @@ impl Acknowledgements {
                 }
                 _ => self.ask_again(shared, LISTEN),
             },
-            (TELL | TELL_BY_DETOUR, &[clock_ms, writers, readable_until]) => {
+            (TELL | TELL_BY_DETOUR, &[clock_ms, writers, readable_until, ref news @ ..]) => {
                 self.pulse.learn(shared.now, clock_ms, writers);
                 self.readable_until = control::readable_until(readable_until);
+                self.take_news(shared, queues, news, u64::MAX);
             }
             _ => {}
         }
     }
 
-    /// Either source may be behind the other.
+    /// READs how far the writer's batches have come, in the sequencer's memory.
+    fn ask_for_news(&self, request: &mut WorkRequest, writer_id: WriterId) {
+        if self.may_lag {
+            request.read(CONTROL, 1, [control::settled(writer_id)]);
+        }
+        request.read(CONTROL, 3, [control::acknowledgement(writer_id)]);
+    }
+
+    /// Takes the answer to that, if `words` have one. Any further words are outcomes.
+    fn take_news(&mut self, shared: &mut Shared, queues: &mut Queues, mut words: &[u64], first_outcome: u64) {
+        let mut settled = BatchNumber(0);
+        if let ([first, rest @ ..], true) = (words, self.may_lag) {
+            (settled, words) = (BatchNumber(*first), rest);
+        }
+        if let &[closed, last_change, outcomes_issued, ref outcomes @ ..] = words {
+            let news = Acknowledgement {
+                closed: BatchNumber(closed),
+                settled,
+                last_change: CutNumber(last_change),
+                outcomes_issued,
+                first_outcome,
+                outcomes: outcomes.to_vec(),
+            };
+            self.learn(shared, queues, &news);
+        }
+    }
+
+    /// Any source may be behind the others.
     fn learn(&mut self, shared: &mut Shared, queues: &mut Queues, news: &Acknowledgement) {
         if news.closed > self.closed || news.outcomes_issued > self.outcomes_issued {
             let wait = shared.now.saturating_sub(self.waiting_since).min(8 * RETRY_INTERVAL_MAX);
@@ -264,6 +281,8 @@ impl Acknowledgements {
         // All writers make their detours at once when the sequencer is slow, and a link for each would bury it.
         let is_one_of_a_crowd = view.peers.len() >= GRID_MIN && view.local_node != Some(sequencer);
         let tag = if way == Way::Detour && is_one_of_a_crowd { tags::apart(tag) } else { tag };
+        // Its own node hears of a closing only with the next cut, and this costs no message.
+        let wants_news = view.is_large && self.told_ready > self.closed;
         self.told_ready = self.ready;
         self.told_outcomes_taken = self.outcomes_taken;
         self.untold_ruling_bytes = 0;
@@ -298,6 +317,9 @@ impl Acknowledgements {
             .write(CONTROL, control::ready(session.writer_id), &line)
             .read(CONTROL, 2, [control::CLOCK])
             .read(CONTROL, 1, [control::READABLE_UNTIL]);
+        if wants_news {
+            self.ask_for_news(&mut request, session.writer_id);
+        }
     }
 
     /// Where it listens, if anywhere. The sequencer has the news first, but each listener costs it two messages for a cut.
@@ -345,10 +367,7 @@ impl Acknowledgements {
         self.polling = Some(self.outcomes_taken);
         let mut request =
             outbox.request(sequencer, key, tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL));
-        if self.may_lag {
-            request.read(CONTROL, 1, [control::settled(writer_id)]);
-        }
-        request.read(CONTROL, 3, [control::acknowledgement(writer_id)]);
+        self.ask_for_news(&mut request, writer_id);
         if self.outcomes_issued > self.outcomes_taken {
             let before_wrapping = FORWARDED_MAX - self.outcomes_taken as usize % FORWARDED_MAX;
             let count = before_wrapping.min((self.outcomes_issued - self.outcomes_taken) as usize);
