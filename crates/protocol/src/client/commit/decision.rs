@@ -21,7 +21,7 @@ pub enum Verdict {
     Missed { lacks_assurance: bool },
 }
 
-/// An update whose holds have all been answered.
+/// An update with the answers that its holds have had.
 #[derive(Clone, Copy)]
 pub struct Answered<'a> {
     pub update: Filled<'a>,
@@ -73,6 +73,13 @@ impl Answered<'_> {
                 && self.first_failed(holds, |hold| hold.is_held_for(batch) || is_seen(hold)).is_some();
             Verdict::Missed { lacks_assurance }
         }
+    }
+
+    /// Whether it need not wait for the rest of its answers.
+    #[inline]
+    pub fn is_refused_already(self, holds: &Holds, floors: &Floors) -> bool {
+        self.holds.iter().any(|&index| holds[index].is_contested())
+            && matches!(self.decide(holds, floors), Verdict::Refused { .. })
     }
 
     /// The first condition that is false on a copy which is believed.

@@ -1,4 +1,4 @@
-//! Forms a batch of the updates whose locks have all been answered.
+//! Forms a batch of the updates whose locks have all been answered, or that can be refused without.
 
 use super::Writer;
 use super::batch::Batch;
@@ -98,7 +98,10 @@ impl Writer {
         for (number, row) in rows.iter_mut().enumerate() {
             holds.prefetch(indexes.get((number + 2 * PREFETCH_AHEAD) * width).copied());
             let own = &indexes[number * width..][..width];
-            let is_answered = own.iter().all(|&index| holds[index].is_answered());
+            let answered =
+                Answered { update: all.row(number), holds: own, wave: terms.wave, batch: batch.number };
+            let is_answered = own.iter().all(|&index| holds[index].is_answered())
+                || answered.is_refused_already(holds, &self.locking.waves.floors);
             // An update that found no room is not overtaken by smaller ones.
             self.was_ruling_full |= is_answered && !batch.petitioning.has_room_for(form);
             if !(is_answered && self.locking.news == 0 && !self.was_ruling_full && portion.take(form)) {
@@ -106,8 +109,6 @@ impl Writer {
                 findings.staying.push(number);
                 continue;
             }
-            let answered =
-                Answered { update: all.row(number), holds: own, wave: terms.wave, batch: batch.number };
             row.fate = match answered.decide(holds, &self.locking.waves.floors) {
                 Verdict::Commits => {
                     let guard = batch.petitioning.add(answered.update);

@@ -94,6 +94,12 @@ impl Hold {
         matches!(self.state, State::Won | State::Lost)
     }
 
+    /// Whether it has met a rival, and may yet win. Its copy is then likely to show that an update is stale.
+    #[inline]
+    pub fn is_contested(&self) -> bool {
+        self.state == State::Asked && self.tally.has_met_a_rival()
+    }
+
     /// E10: whether the answers to `wave` still count for it.
     #[inline]
     pub fn awaits(&self, wave: WaveNumber) -> bool {
@@ -339,7 +345,7 @@ impl Holds {
         self.end_if_unused(index);
     }
 
-    /// Takes an answer that the hold [awaits](Hold::awaits). Returns how many users that answers, and adds it to those
+    /// Takes an answer that the hold [awaits](Hold::awaits). Returns how many users that may decide, and adds it to those
     /// that are `lacking` if it needs its third word.
     #[inline]
     pub fn take_answer(&mut self, index: HoldIndex, answer: Answer, lacking: &mut Vec<HoldIndex>) -> usize {
@@ -370,6 +376,12 @@ impl Holds {
     pub fn take_lacking(&mut self, index: HoldIndex, wave: WaveNumber) -> Option<(Place, usize)> {
         let hold = Some(&mut self[index]).filter(|hold| hold.awaits(wave))?;
         let Standing::Lacks(word) = hold.tally.standing() else { return None };
+        if hold.users == 0 && !hold.is_reserved && hold.is_contested() {
+            // To win it would only keep the record from those who can use it.
+            self.note_miss(index);
+            self.end_if_unused(index);
+            return None;
+        }
         hold.tally.note_asked(word);
         Some((hold.place, word))
     }
@@ -378,24 +390,26 @@ impl Holds {
     fn follow_tally(&mut self, index: HoldIndex, lacking: &mut Vec<HoldIndex>) -> usize {
         let hold = &mut self.all[index.0 as usize];
         match hold.tally.standing() {
-            Standing::Waits => return 0,
-            Standing::Lacks(_) => {
-                lacking.push(index);
-                return 0;
+            standing @ (Standing::Waits | Standing::Lacks(_)) => {
+                lacking.extend((standing != Standing::Waits).then_some(index));
+                return if hold.is_contested() { hold.users as usize } else { 0 };
             }
             // From now on updates change the copy, so it is no version that a read could be given.
             Standing::Won => (hold.state, hold.sighting) = (State::Won, Sighting::Useless),
-            Standing::Missed => {
-                hold.state = State::Lost;
-                self.chores.push((hold.place, Chore::LostTo(hold.rival)));
-                if hold.tally.won != Words::NONE {
-                    self.chores.push((hold.place, Chore::GiveBack(hold.wave, hold.tally.won)));
-                }
-            }
+            Standing::Missed => self.note_miss(index),
         }
-        let users = hold.users as usize;
+        let users = self[index].users as usize;
         self.end_if_unused(index);
         users
+    }
+
+    fn note_miss(&mut self, index: HoldIndex) {
+        let hold = &mut self.all[index.0 as usize];
+        hold.state = State::Lost;
+        self.chores.push((hold.place, Chore::LostTo(hold.rival)));
+        if hold.tally.won != Words::NONE {
+            self.chores.push((hold.place, Chore::GiveBack(hold.wave, hold.tally.won)));
+        }
     }
 
     /// L3: a hold that nobody needs ends, but not before it has won or missed.

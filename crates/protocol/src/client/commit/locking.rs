@@ -20,7 +20,7 @@ pub struct Locking {
     /// In the order in which they were admitted.
     pub updates: Queue,
     pub load_bytes: usize,
-    /// About how many of them have come to have all their answers since they were last looked at. It is zero only if none has.
+    /// About how many of them may have come to have enough answers since they were last looked at. It is zero only if none has.
     pub news: usize,
     pub holds: Holds,
     pub waves: Waves,

@@ -40,6 +40,11 @@ impl Tally {
         self.late = self.late.without(Words::at(word));
     }
 
+    #[inline]
+    pub fn has_met_a_rival(self) -> bool {
+        self.taken != Words::NONE
+    }
+
     pub fn note_late(&mut self, word: usize) {
         self.late |= Words::at(word);
     }

@@ -138,7 +138,7 @@ impl Waves {
 
     /// To be called in each turn, since a response is taken before the clock is read. Returns how many users the holds have
     /// that have missed for want of a late word.
-    pub fn drive(&mut self, shared: &mut Shared, sender: &mut Sender, holds: &mut Holds) -> usize {
+    pub fn drive(&mut self, shared: &mut Shared, sender: &Sender, holds: &mut Holds) -> usize {
         let (now, lagging_max, mut users) = (shared.now, sender.view.lagging_max, 0);
         for wave in &mut self.under_way {
             if lagging_max > 0 {
@@ -149,10 +149,7 @@ impl Waves {
                     wave.patience = Some(trip + trip / LATE_RATIO + STRAGGLING_MARGIN);
                 }
                 let (missed, next_late) = wave.go_round(now, holds, &mut self.lockers);
-                let requests = wave.requests();
-                wave.send_thirds(now, sender, holds);
-                let thirds_late = wave.patience.filter(|_| wave.requests() > requests).map(|it| now + it);
-                shared.wake = shared.wake.min(next_late).min(thirds_late.unwrap_or(Time::MAX));
+                shared.wake = shared.wake.min(next_late);
                 users += missed;
             }
             let has_only_stragglers = wave.awaited() * STRAGGLERS_ONE_IN <= wave.requests();
@@ -167,6 +164,15 @@ impl Waves {
         self.spare.extend(self.under_way.extract_if(.., |wave| wave.is_over()));
         self.spare.truncate(WAVES_MAX);
         users
+    }
+
+    /// Asks for the third words that are needed.
+    pub fn send_thirds(&mut self, shared: &mut Shared, sender: &mut Sender, holds: &mut Holds) {
+        for wave in self.under_way.iter_mut().filter(|wave| wave.has_lacking()) {
+            wave.send_thirds(shared.now, sender, holds);
+            // In the next turn it may be over, or be given its patience.
+            shared.wake = shared.now;
+        }
     }
 
     /// The session has ended, so no response to these is of use.

@@ -91,6 +91,10 @@ impl Wave {
         self.unanswered - self.late
     }
 
+    pub fn has_lacking(&self) -> bool {
+        !self.lacking.is_empty()
+    }
+
     pub fn is_over(&self) -> bool {
         self.unanswered == 0 && self.lacking.is_empty()
     }
