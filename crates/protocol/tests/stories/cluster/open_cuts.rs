@@ -144,3 +144,14 @@ fn a_writer_whose_own_node_stands_still_polls_the_sequencer() {
     rig.add(table);
     assert!(rig.now_ms < began_ms + 100, "{} ms", rig.now_ms - began_ms);
 }
+
+#[test]
+fn a_ready_line_brings_back_the_news_of_the_earlier_batches() {
+    let (mut rig, table, local) = beside_a_member();
+    rig.host(local).is_stuck = true;
+    for is_second in [false, true] {
+        rig.begin_adding(table, 0..4);
+        rig.run(PROMPT_MS / 4);
+        assert_eq!(rig.client.has_done(), is_second);
+    }
+}

@@ -141,6 +141,31 @@ fn a_hold_that_has_met_a_rival_does_not_keep_its_word_while_it_waits_for_a_late_
     record.promptly(EQUALS, 2);
 }
 
+/// The first word is the neighbour's. The other updates make the wave large enough to show which cut has closed (D4),
+/// and the read compares the clocks (R13).
+#[test]
+fn a_stale_update_that_meets_a_rival_is_refused_without_its_third_word() {
+    let mut record = Record::new();
+    let [one, _, last] = record.replicas[..] else { panic!("it has three replicas") };
+    record.story.rig.hold(move |it| it.is_swap() && it.from == rig::NEIGHBOUR && it.to != one);
+    record.submit(Rig::neighbour, ADD, 1);
+    record.story.rig.run(PROMPT_MS);
+    let Story { rig, table, .. } = &mut record.story;
+    rig.assert_reads(*table, 1);
+    let avoids_last = |&id: &u64| !holders(rig, *table, id)[..2].contains(&last);
+    let others = (0..64).filter(avoids_last).map(|id| table.place(id)).filter(|&it| it != record.place);
+    let steps =
+        Vec::from_iter(others.map(|place| Step { place, operand: 1, span: Span::new(8, 8), action: ADD }));
+    rig.hold(move |it| it.is_swap() && (it.to == last || (it.from == rig::NEIGHBOUR && it.to != one)));
+    let now = rig.now();
+    rig.client.update(Token { serial: 1, tag: 1 }, now..Time::MAX, &steps);
+    record.submit(first, EQUALS, 7);
+    let outcomes = [(); 2].map(|()| record.outcome_within(first, PROMPT_MS));
+    assert!(outcomes.contains(&Some(Outcome::Refused { condition: 0 })), "{outcomes:?}");
+    assert!(!record.story.rig.wire.iter().any(|it| it.from == rig::CLIENT && it.is_swap()), "it asked");
+    assert_eq!(record.words()[1], Lock::FREE);
+}
+
 fn two_writers_that_have_a_word_each_do_not_both_commit() {
     let mut record = Record::new();
     let own = [(rig::CLIENT, record.replicas[0]), (rig::NEIGHBOUR, record.replicas[1])];
