@@ -221,7 +221,8 @@ impl Network {
         stage.diary.add("relay: requests wait for a sweep", waiting);
         if sweep == now && !writes.is_empty() {
             relay.uplink_pacer.record(
-                relay.grid.write_weight() * writes.len() as u32,
+                writes.len() as u32,
+                relay.grid.write_weight(),
                 &relay.round_trip,
                 instant,
             );
@@ -263,7 +264,8 @@ impl Network {
         relay.clients = clients;
         if sweep == now {
             relay.response_pacer.record(
-                relay.grid.write_weight() * writes,
+                writes,
+                relay.grid.write_weight(),
                 &relay.round_trip,
                 stage.instant(),
             );

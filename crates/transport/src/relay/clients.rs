@@ -127,7 +127,7 @@ impl Clients {
             }
         }
         if delay.is_zero() {
-            self.pacer.record(write_weight * writes, round_trip, now);
+            self.pacer.record(writes, write_weight, round_trip, now);
         }
         timeout
     }

@@ -5,12 +5,16 @@
 //! none until the sweep is paid for. A trip to many peers then waits for one moment, not for the last
 //! of many, and the network's own threads wake once for many messages.
 //!
-//! What messages cost shows in how long they take. So a sweep never costs more than a multiple of the usual [`RoundTrip`].
+//! What messages cost shows in how long they take. So a sweep never costs more than a multiple of the usual [`RoundTrip`],
+//! and a machine whose trips are long sweeps less often. Its link is then the queue (journal/the-slowest-moves.md).
 
 use std::time::{Duration, Instant};
 
 /// For all uplinks together. Each write is answered, and the machine has to answer as many as it sends.
 const UPLINK_WRITES_PER_SECOND: u32 = 3_500;
+/// Where so many writes in each round trip would be fewer than the budget, that shrinks, but by no more than this factor.
+const WRITES_PER_ROUND_TRIP: u32 = 25;
+const THRIFT_MAX: u32 = 2;
 const ROUND_TRIPS_PER_SWEEP_MAX: f32 = 6.0;
 /// For all local endpoints together. An endpoint's last outstanding response never waits.
 const RESPONSE_WRITES_PER_SECOND: u32 = 3_000;
@@ -50,11 +54,13 @@ impl Pacer {
         self.spent_until.saturating_duration_since(now)
     }
 
-    /// Charges a sweep to the budget.
-    pub fn record(&mut self, writes: u32, round_trip: &RoundTrip, now: Instant) {
+    /// Charges a sweep to the budget. Each write counts at least `weight` times.
+    pub fn record(&mut self, writes: u32, weight: u32, round_trip: &RoundTrip, now: Instant) {
         let earliest = now.checked_sub(self.cost * BURST_WRITES).unwrap_or(now);
         let most = round_trip.usual.map_or(Duration::MAX, |trip| trip.mul_f32(self.round_trips_max));
-        self.spent_until = self.spent_until.max(earliest) + most.min(self.cost * writes);
+        let by_trip = round_trip.usual.unwrap_or_default() / WRITES_PER_ROUND_TRIP;
+        let cost = by_trip.min(self.cost * THRIFT_MAX).max(self.cost * weight);
+        self.spent_until = self.spent_until.max(earliest) + most.min(cost * writes);
     }
 }
 
@@ -117,7 +123,7 @@ mod tests {
         for step in 1..=Duration::from_secs(1).div_duration_f64(interval) as u32 {
             let now = start + interval * step;
             if pacer.delay(now).is_zero() {
-                pacer.record(63, &round_trip, now);
+                pacer.record(63, 1, &round_trip, now);
                 round_trip.time(uplinks.iter_mut().zip([1000].into_iter().chain([2; 62])), now);
                 uplinks[1..].iter_mut().for_each(|it| round_trip.count(it, 1, now));
                 uplinks[1..].iter_mut().for_each(|it| round_trip.count(it, 1, now + trip));
@@ -132,13 +138,21 @@ mod tests {
 
     #[test]
     fn a_light_load_never_waits() {
-        assert_eq!(offer(Duration::from_millis(20), Duration::from_millis(10)), (50, 0));
+        assert_eq!(offer(Duration::from_millis(20), Duration::from_millis(5)), (50, 0));
     }
 
     #[test]
     fn a_heavy_load_is_held_near_the_budget() {
-        let writes = 63 * offer(Duration::from_micros(20), Duration::from_millis(10)).0;
+        let writes = 63 * offer(Duration::from_micros(20), Duration::from_millis(5)).0;
         assert!(writes.abs_diff(UPLINK_WRITES_PER_SECOND) < UPLINK_WRITES_PER_SECOND / 10, "{writes}");
+    }
+
+    #[test]
+    fn long_trips_shrink_the_budget_to_no_less_than_half() {
+        for (trip_ms, expected) in [(10, 2_500), (100, UPLINK_WRITES_PER_SECOND / 2)] {
+            let writes = 63 * offer(Duration::from_micros(20), Duration::from_millis(trip_ms)).0;
+            assert!(writes.abs_diff(expected) < expected / 10, "{trip_ms} ms: {writes}");
+        }
     }
 
     #[test]

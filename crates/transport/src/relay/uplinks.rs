@@ -171,7 +171,7 @@ impl Uplinks {
         }
         counters.uplink_writes += u64::from(writes);
         if is_sweep && writes > 0 {
-            self.pacer.record(self.grid.write_weight() * writes, &self.round_trip, now);
+            self.pacer.record(writes, self.grid.write_weight(), &self.round_trip, now);
             self.round_trip
                 .time(self.open.values_mut().map(|it| (&mut it.cadence.awaited, it.outstanding.len())), now);
         }
