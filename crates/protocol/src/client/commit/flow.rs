@@ -21,6 +21,7 @@ use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::table::Place;
 use crate::wire::forwarding::Errand;
 use crate::wire::layout::Row;
+use farline_verbs::sizes::crowd;
 
 impl Writer {
     pub(super) fn under_way_bytes(&self) -> usize {
@@ -61,10 +62,17 @@ impl Writer {
             && !(self.has_place_for_a_batch() && (self.is_window_open() || !self.locking.updates.is_empty()))
     }
 
+    /// Among many machines a steward's requests gather for the relay's sweeps anyway. To wait for a wave as well would
+    /// only make them miss one, and keep their locks for longer.
+    fn is_eager(&self) -> bool {
+        self.is_stewards && crowd(self.members) > 0
+    }
+
     /// Whether so many updates have gathered for long enough, `since` the last of their kind went on. They wait for the
     /// last wave, unless they outnumber its updates so many `times`.
     fn have_gathered(&self, shared: &mut Shared, updates: usize, since: Time, times: usize) -> bool {
-        let awaited = self.locking.waves.awaited.filter(|awaited| updates <= times * awaited.users);
+        let awaited =
+            self.locking.waves.awaited.filter(|awaited| updates <= times * awaited.users && !self.is_eager());
         let in_batches: usize = self.batches.iter().map(Batch::updates).sum();
         let are_few = updates * UNDER_WAY_PER_WAITING_MAX < in_batches;
         let gatherings = GATHERINGS_PER_COMMIT << u32::from(updates >= PLENTY_PER_MEMBER * self.members);
@@ -100,7 +108,8 @@ impl Writer {
         let holds = self.locking.holds.unsent.len();
         holds > 0
             && self.may_take_locks()
-            && self.have_gathered(shared, holds, self.last_wave, WAITING_PER_LOCKING_MAX)
+            && ((self.is_eager() && self.locking.has_losers)
+                || self.have_gathered(shared, holds, self.last_wave, WAITING_PER_LOCKING_MAX))
     }
 
     /// Makes the holds for the reservations that are due, and returns whether there were any.

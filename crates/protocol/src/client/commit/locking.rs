@@ -26,7 +26,7 @@ pub struct Locking {
     pub waves: Waves,
     pub releases: Releases,
     /// Whether the next wave is for some update that has missed a lock.
-    has_losers: bool,
+    pub has_losers: bool,
     /// The records that the column in hand locks. It is kept for its capacity.
     wanted: Vec<Place>,
 }
