@@ -103,6 +103,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [trios.md](trios.md): few trios of replicas.
 - [two-lock-words.md](two-lock-words.md): a lock is any two of three words.
 - [waits-in-the-client.md](waits-in-the-client.md): the waits in the client.
+- [the-slowest-moves.md](the-slowest-moves.md): what the slowest moves and large calls wait for.
 - [where-the-time-goes.md](where-the-time-goes.md): where the time goes on 64 machines.
 - [failures-at-peak.md](failures-at-peak.md): failures at peak traffic.
 - [stewards.md](stewards.md): the engines that a machine's workers share.
