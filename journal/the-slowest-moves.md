@@ -8,7 +8,7 @@ All runs had 128 million records, and none had a violation. The stages are means
 
 ## The first race: more packets lose
 
-This draw lost 5% of its time, and its worst machine 38%. The window was 2,048. Turns that met the start of the run are left out.
+This draw lost 5% of its time, and its worst machine 38%. The window was 2,048. The first row's rates leave out a turn that met the start of the run, and without that its p99 was 190 to 199.
 
 | Setting | M moves/s, by turn | p50 / p99 | Post, commit | The sequencer's own trip |
 | --- | --- | --- | --- | --: |
@@ -20,7 +20,7 @@ This draw lost 5% of its time, and its worst machine 38%. The window was 2,048. 
 | Cuts are at least 26 ms apart, and not 13 | 5.79, 6.32, 6.74 | 98 / 212 | 31, 65 | 12.1 |
 | Batches gather for three times as long | 6.12, 6.52, 6.85 | 93 / 212 | 30, 58 | 12.4 |
 
-The fleet had promised 7% for 5,000 writes and 2% for the fourth row. Real machines lost 12 and 25%.
+The fleet had promised 7% for 5,000 writes and 2% for the fourth row. Real machines lost 13 and 25%.
 
 - **A commit takes about five of the sequencer's trips**, whose machine's trips were nearly twice an ordinary one's. The ready line, the store and its answer, the cut and its answers, and the news all cross that link.
   By our count it has 29,000 messages a second against 16,000: 8,000 more for ready lines between sweeps, and 6,000 for cuts. Idle cores do not help, since a machine's trips grow with its packets.
@@ -54,7 +54,8 @@ The trial let A's budget rise to 4,700 too. Now it only falls, to no less than h
 B has two halves, which only the fleet ran apart. There the p99 of 114 ms became 107 when a stale update is refused on one replica's answer, and 104 when its third word is then not asked for either.
 Not waiting for waves gave 110, and all together 102. To give a hold up as soon as its first word is taken gave 110, and as soon as a reservation meets any rival 119. Each is one draw of 2 s.
 
-**A ready line also brings back the news of the earlier batches.** That costs no message, and the next cut may be 20 ms away. It has not been raced on real machines.
+**A ready line also brings back the news of the earlier batches.** That costs no message, and the next cut may be 20 ms away. We expected 4 ms of it.
+In three draws of the fleet, with `--budget 60`, the mean commit went from 39.1 ms to 38.3, and the rate from 8.57, 7.72 and 8.22 million to 8.65, 7.74 and 8.36. The p99 did not move. It has not been raced on real machines.
 
 ## A large call waits for the slowest machine
 
@@ -66,7 +67,7 @@ Not waiting for waves gave 110, and all together 102. To give a hold up as soon 
 We think that each call has a row which needs a lock that the slowest machine holds. Two draws from `moves` name the same vertex once in 90,000 times, so a call of 4,096 is likely to meet any machine that holds over 20 locks.
 A smaller window for that machine would therefore not help, and was not built.
 
-In the second draw, calls made 2.92, 3.25, 2.61 and 3.38 million as they were, and 3.00, 3.30, 3.02 and 3.89 with A and B. A row's wait for its lock fell from 37 ms to 25, and a loser's from 108 to 83.
+In the second draw, calls made 2.92, 3.25, 2.61 and 3.38 million as they were, and 3.00, 3.30, 3.02 and 3.89 with A and B, where A's budget rose to 4,000. A row's wait for its lock fell from 37 ms to 25, and a loser's from 108 to 83.
 Not waiting for waves gave 27 and 90 of that by itself.
 
 **So the 5 million depend on the draw.** What is left to try is that a slow machine takes no lock on a record that has lately changed, and leaves those updates to the combiner or to another machine's steward.
