@@ -65,7 +65,7 @@ end: do
     :: d_step { stock == idle && !is_covered && MAY_ASK && HAS_ALL -> stock = sent }
     :: d_step { stock == sent -> stock = read; stock_value = after[applied] }
     :: d_step { stock == read ->
-        if :: stock_value != 0 && state == lacking && HAS_ALL -> learn(stock_value); witness(2, true) :: else fi;
+        if :: stock_value != 0 && state != known && HAS_ALL -> learn(stock_value); witness(2, true) :: else fi;
         stock = idle; stock_value = 0; is_covered = true }
     :: d_step { applied < cuts -> applied++ }
     od

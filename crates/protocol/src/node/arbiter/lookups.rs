@@ -94,7 +94,8 @@ impl Lookups {
             self.send(shared, role, outbox, settled, &repeated);
         }
         if !self.unsent.is_empty() && shared.is_due(self.next_round) {
-            let lookups = std::mem::take(&mut self.unsent);
+            let mut lookups = std::mem::take(&mut self.unsent);
+            lookups.retain(|it| values.is_awaited(it.key, it.ticket));
             self.send(shared, role, outbox, settled, &lookups);
         }
     }

@@ -267,13 +267,14 @@ impl Values {
         self.last_ticket
     }
 
-    /// Takes a value that was right when the counter had no entry, unless it has one or may have had one since.
+    /// Takes a value that was right when the counter was not known, unless it is known or may have been since.
     pub fn offer(&mut self, key: u64, value: u64) {
-        if self.has_been_full || self.entry(key).flagged_key != 0 {
+        let Entry { flagged_key, cell } = *self.entry(key);
+        if self.has_been_full || flagged_key & IS_KNOWN != 0 {
             return;
         }
         // A sweep that this causes cannot concern its own counter.
-        let ticket = self.await_value(key);
+        let ticket = if flagged_key == 0 { self.await_value(key) } else { cell.0 };
         self.learn(key, ticket, value);
     }
 

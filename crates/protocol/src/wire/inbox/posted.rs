@@ -130,6 +130,10 @@ impl Posted {
         self.heading.petition_words > 0
     }
 
+    pub fn petition_words(self) -> usize {
+        self.heading.petition_words
+    }
+
     pub fn petition(self, inboxes: &Region) -> Vec<u64> {
         let Heading { forwarding_words, petition_words, .. } = self.heading;
         inboxes.settled(self.entries_end() + 8 * forwarding_words as u64, petition_words).collect()

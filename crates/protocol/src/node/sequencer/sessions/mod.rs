@@ -160,11 +160,18 @@ impl Sessions {
     }
 
     pub fn look_ahead(&mut self, shared: &mut Shared, metadata: &Metadata, arbiter: &mut Arbiter) {
-        self.looking_ahead.drive(shared, metadata, arbiter, &self.inboxes, &mut self.writers);
+        self.looking_ahead.drive(shared, (metadata, arbiter), &self.inboxes, &mut self.writers, false);
     }
 
     /// Begins a cut with the batches that are ready, and evicts the writers that keep others waiting.
     pub fn take_batches(&mut self, shared: &mut Shared, draft: &mut Draft) {
+        self.looking_ahead.drive(
+            shared,
+            (draft.metadata, draft.arbiter),
+            &self.inboxes,
+            &mut self.writers,
+            true,
+        );
         let (closed_batch, last_batch) = draft.combiner.progress();
         self.settling.begin_cut(closed_batch, last_batch);
         draft.combiner.begin_cut();

@@ -62,8 +62,12 @@ impl Docket {
         let mut taken = Taken { last: BatchNumber(ready.start() - 1), obstacle: None, has_guarded: false };
         let mut take_room = |bytes: usize| turns.take(writer.writer_id, bytes);
         for batch in ready.map(BatchNumber) {
-            let posted = Posted::find(inboxes, writer, batch);
             (self.ready, self.looked_at) = (batch.max(self.ready), batch.max(self.looked_at));
+            // It cannot go in this cut, and its values have been asked for.
+            if taken.obstacle.is_some() && self.petitions.contains_key(&batch) {
+                continue;
+            }
+            let posted = Posted::find(inboxes, writer, batch);
             self.expects_petitions = posted.is_some_and(Posted::has_petition);
             if posted.is_some_and(|posted| !draft.combiner.has_room_for(posted.forwarding_words())) {
                 return Taken { obstacle: taken.obstacle.or(Some(Obstacle::Waits)), ..taken };
