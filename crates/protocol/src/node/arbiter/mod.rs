@@ -37,7 +37,7 @@ use values::{Cell, Found, KEY_BITS, Values};
 const LINE_BITS: u32 = 40;
 /// It makes so many entries before the node sees to its other work. To make all that a new epoch needs at once would have
 /// the node set aside as late, and the next sequencer would then fare no better.
-const ENTRIES_PER_STEP: usize = 32 << 10;
+const ENTRIES_PER_STEP: usize = 16 << 10;
 
 /// Why something cannot be decided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
