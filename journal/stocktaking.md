@@ -70,6 +70,27 @@ The rate there is bound by the cores, and showed no gain. Taking a value in bulk
 
 **On one machine nothing stands out.** On four cores a committed move cost 10.3 CPU-µs against 8.2 for `moves`, and the profiles are alike. Two fifths of the difference is the moves that are refused for the limit, which do not count.
 
+## On 64 machines
+
+These ran once each on one draw, with the probe, 128 million records and a window of 2,048. None had a violation.
+
+| Run | Seconds | M moves/s | Move p50 / p99, ms | Longest wait, s |
+| --- | --: | --: | --- | --: |
+| `moves`, at `f3a92c5e` | 12 | 5.64 | 108 / 375 | 2.4 |
+| `bounded`, the same build | 16 | 2.92 | 207 / 1,560 | 5.2 |
+| `bounded`, while the settings below took turns | 50 | 3.40 | 187 / 726 | 2.7 |
+
+All 1.28 million values came within two seconds, and no lookup followed. But the probe showed two more faults, and **the thread was the limit after all**, against our roofline.
+
+- **Over half of the petitions came to the draft unprepared.** So a draft took 18 ms, and there were 28 cuts a second where `moves` has 66. A look cost as much for each move as one thread needs.
+  It gave each lane an equal run of writers' ids. But 512 idle loaders still counted, and the 64 stewards are probably neighbours, so one lane had all the work. And a thread that was drafting had no time to look.
+  Now each writer's new posts go to the lane that has the least, a look takes four times as much, and one comes just before a draft if much is waiting.
+- **A new arbiter decided next to nothing for a second or two.** It made 2,048 entries between two drafts, and sent no lookup until all were made, while each draft spent 13 ms on 9,000 batches that could not go.
+  Now a draft passes over those, a step makes 16,384 entries, and a stock also answers the values that are awaited.
+
+Cuts by a tree, cuts twice as far apart, and both took turns of 3 s with the default. The arbiter decided 3.5 to 4.7 million updates a second in the calm seconds of each, so that race could show nothing about the link.
+A change of map once lost the values although the sequencer stayed. B8 does not allow for a decision of the combiner's that is in no cut, which may be the reason. That is not mended.
+
 ## Tests
 
 Each of five clauses was taken out by hand, and a test of its own then failed: starting over after a blind change, ending when the cache is full, waiting for a blind change to settle, the ticket, and the late answer.
