@@ -3,6 +3,7 @@
 These patches are not in the product, and may need work before they apply.
 
 - `sweeps-and-copies.patch` lets the relay's budget and the partners' copies change during a run, and records what is sent. [The defaults won](../bytes-of-a-move.md).
+- `steady-witnesses.patch` takes the two further witnesses from the steadiest members. [It gained 1%](../pacing-by-laggards.md#not-built).
 - `crowd-gives-way.patch` has idle clients give way to starved ones after a failover. [No gain has been shown](../failures-at-peak.md).
 - `arbiter-probe.patch` has the sequencer log each second what its petitions wait for, and where its time goes. [It found the wait for values](../stocktaking.md).
 - `slowest-moves.patch` logs what moves wait for, and lets the pacing of sweeps, locks and cuts change during a run. [Two settings won](../the-slowest-moves.md).

@@ -296,6 +296,23 @@ fn a_sequencer_that_turns_unsteady_during_a_rebuild_does_not_keep_its_role_until
 }
 
 #[test]
+fn a_crowd_changes_no_map_merely_to_drop_a_lost_member_while_it_evens_out() {
+    let mut rig = Rig::going_round(34, Settings::default());
+    let (table, gone) = (rig.create(4096), without_a_role(&rig)[0]);
+    rig.run(3000);
+    rig.crash(gone);
+    rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() > 0);
+    rig.add(table);
+    rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() == 0);
+    rig.hold(|message| message.copied_offset().is_some());
+    let maps = rig.maps.len();
+    rig.run(3000);
+    assert_eq!((rig.maps.len(), rig.map().members.len()), (maps, 34));
+    rig.release();
+    rig.run_until(FAILOVER_MS, |rig| rig.map().members.len() == 33);
+}
+
+#[test]
 fn a_crowd_keeps_a_member_whose_every_trip_is_slow_for_under_two_seconds() {
     let mut rig = Rig::going_round(34, Settings::default());
     let member = (1..).find(|it| !rig.witnesses().contains(it)).unwrap();
