@@ -106,6 +106,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [the-slowest-moves.md](the-slowest-moves.md): what the slowest moves and large calls wait for.
 - [where-the-time-goes.md](where-the-time-goes.md): where the time goes on 64 machines.
 - [failures-at-peak.md](failures-at-peak.md): failures at peak traffic.
+- [pacing-by-laggards.md](pacing-by-laggards.md): why loads set slow members aside, whom a crowd bears, and which members become spares.
 - [stewards.md](stewards.md): the engines that a machine's workers share.
 - [testing-stewards-and-locks.md](testing-stewards-and-locks.md): an outside test of the stewards and the locks.
 - [testing-the-redo-log.md](testing-the-redo-log.md): testing the redo log from outside.

@@ -102,3 +102,10 @@ These too were read by somebody who had written none of them.
 
 `they_are_split_too_by_workers_that_are_too_many_to_pass_all_labels_round` rewrites a run's table while the first worker of each part is held. The second workers had stood still only because each stage began with a meeting,
 which [has gone](cheaper-meetings.md). So its three parts of two workers are now six parts of one, which are all held. The graph, the number of workers and the checks are as they were.
+
+## How long a crowd bears a silent member
+
+[The rule has changed](pacing-by-laggards.md#whom-a-crowd-sets-aside), so `a_crowd_that_goes_round_takes_a_member_back_soon_even_after_a_relapse` is replaced by `a_crowd_that_goes_round_waits_longer_for_a_member_that_has_lately_woken…`.
+A first stop must still be acted on within 1.5 s, and the member be back within 5 s. **A second stop now has 2.4 s, and the member is back after 6 to 11 s.** It also requires that a stop of 1.5 s is borne then, and no longer after a minute.
+
+`a_member_that_stops_together_with_the_holder_of_a_lock…` had been deleted with its rule of 650 ms. It is back with the same steps, for the rule of one second. The update must wait for 950 ms, and be done within 300 more, where it had 600 and 300.

@@ -300,9 +300,12 @@ fn a_crowd_changes_no_map_merely_to_drop_a_lost_member_while_it_evens_out() {
     let mut rig = Rig::going_round(34, Settings::default());
     let (table, gone) = (rig.create(4096), without_a_role(&rig)[0]);
     rig.run(3000);
-    rig.crash(gone);
-    rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() > 0);
     rig.add(table);
+    rig.hold(|message| message.copied_offset().is_some());
+    rig.crash(gone);
+    rig.run(2000);
+    // The next map comes before the log's floor has passed the lost member.
+    rig.release();
     rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() == 0);
     rig.hold(|message| message.copied_offset().is_some());
     let maps = rig.maps.len();
