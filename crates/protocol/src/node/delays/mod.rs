@@ -25,6 +25,8 @@ use std::time::Duration;
 
 /// A response is overdue when it has taken this many times as long as is usual, and the margin.
 const OVERDUE_RATIO: u32 = 2;
+/// A shared machine's longest silence may well be this many times as long as the longest that it has lately had.
+const PATIENCE_RATIO: u32 = 4;
 /// The limit on a node's delay grows by this many times the usual one.
 const DELAY_RATIO: u32 = 2;
 /// It also grows by this many times the usual jitter.
@@ -103,7 +105,7 @@ impl Gauge {
     /// For how long it may be silent in a crowd that goes round. One that has lately come back from a long silence
     /// probably will again, and a wrong verdict costs the others more than the wait.
     pub fn patience_in_a_crowd(&self) -> Duration {
-        (OVERDUE_RATIO * self.longest).clamp(SILENCE_LIMIT, LAG_IN_A_CROWD_MAX)
+        (PATIENCE_RATIO * self.longest).clamp(SILENCE_LIMIT, LAG_IN_A_CROWD_MAX)
     }
 
     /// How much of its response time is not chance. Distance makes responses long, and overload makes them vary too.
@@ -242,7 +244,7 @@ impl Delays {
                 gauge.delay = gauge.delay.mul_f64(kept);
             }
             // A shorter one earns no patience.
-            if OVERDUE_RATIO * gauge.longest > SILENCE_LIMIT {
+            if PATIENCE_RATIO * gauge.longest > SILENCE_LIMIT {
                 gauge.longest = gauge.longest.mul_f64(remembered);
             }
             let Some(asked) = gauge.asked else { continue };

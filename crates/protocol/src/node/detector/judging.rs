@@ -54,7 +54,9 @@ impl FailureDetector {
             }
             let lag_max = if map.crowd() > 0 { LAG_IN_A_CROWD_MAX } else { LAG_MAX };
             late_with_cuts.extend(shared.cut_delays.overdue_by(lag_max, now));
-            late_with_probes.extend(self.probes.slow_for(lag_max, now));
+            // Slow trips hold nobody up but in a change of map, and most of a crowd's slow spells are over in a few seconds.
+            let can_wait = map.crowd() > 0 && !self.is_changing() && !shared.strain.is_settling(shared.now);
+            late_with_probes.extend(self.probes.slow_for(if can_wait { LOST_AFTER } else { lag_max }, now));
             let stalled = self.probes.overdue_by(STALL_MAX, now);
             late_with_probes.extend(
                 stalled.iter().filter(|&&index| !is_active(index) || self.is_awaited(index, &stalled)),
@@ -124,6 +126,10 @@ impl FailureDetector {
         }
     }
 
+    fn is_changing(&self) -> bool {
+        self.nodes.iter().flat_map(|it| &it.status).any(|it| it.sealed > self.map.epoch)
+    }
+
     /// Whether updates wait for one of the `stalled` nodes, in a cluster that goes round.
     fn is_awaited(&self, index: usize, stalled: &[usize]) -> bool {
         let (map, member) = (&self.map, MemberIndex(index as u16));
@@ -132,7 +138,6 @@ impl FailureDetector {
         if map.crowd() > 0 {
             return stalled.contains(&map.sequencer());
         }
-        let is_changing = self.nodes.iter().flat_map(|it| &it.status).any(|it| it.sealed > map.epoch);
         let needs_it = |placement: &Placement| match placement.serving() {
             // E10: a lock is any two of three words, or else the primary's.
             serving @ [_, _, _] => {
@@ -141,7 +146,7 @@ impl FailureDetector {
             serving => serving.first() == Some(&member) || placement.spares().contains(&member),
         };
         // Three may be a majority of the witnesses, or of some writer's partners.
-        is_changing
+        self.is_changing()
             || stalled.contains(&map.sequencer())
             || stalled.len() >= COPIES
             || map.shards.iter().any(needs_it)

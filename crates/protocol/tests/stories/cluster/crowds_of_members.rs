@@ -217,7 +217,7 @@ fn a_crowd_that_goes_round_waits_longer_for_a_member_that_has_lately_woken_and_k
     rig.run(1000);
     assert!(!stays_through_a_stop(&mut rig, &[member], 2400));
     assert!(rig.run_until(11_000, |rig| rig.is_active(member)) > 6000);
-    rig.run(45_000);
+    rig.run(65_000);
     assert!(!stays_through_a_stop(&mut rig, &[member], 1500));
 }
 
@@ -316,12 +316,31 @@ fn a_crowd_changes_no_map_merely_to_drop_a_lost_member_while_it_evens_out() {
 }
 
 #[test]
-fn a_crowd_keeps_a_member_whose_every_trip_is_slow_for_under_two_seconds() {
+fn a_crowd_keeps_a_member_whose_every_trip_is_slow_for_under_five_seconds() {
     let mut rig = Rig::going_round(34, Settings::default());
     let member = (1..).find(|it| !rig.witnesses().contains(it)).unwrap();
     rig.run(500);
     rig.host(member).lag_ms = 400;
-    rig.run(1700);
+    rig.run(4700);
     assert!(rig.ever_trailed().is_empty());
-    rig.run_until(3000, |rig| !rig.is_active(member));
+    rig.run_until(1500, |rig| !rig.is_active(member));
+}
+
+#[test]
+fn a_crowds_failover_is_in_time_whenever_another_member_has_turned_slow() {
+    let slownesses = [400, 900].into_iter().flat_map(|lag| [0, 1000, 3000].map(|since| (lag, since)));
+    for ((lag_ms, since_ms), is_sequencer) in slownesses.flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = Rig::going_round(34, Settings::default());
+        let (table, members) = (rig.create(4), without_a_role(&rig));
+        rig.add(table);
+        rig.run(500);
+        rig.host(members[0]).lag_ms = lag_ms;
+        rig.run(since_ms);
+        rig.freeze(if is_sequencer { rig.witnesses()[0] } else { members[1] });
+        let epoch = rig.map().epoch;
+        let took_ms = rig.run_until(FAILOVER_MS, |rig| rig.map().epoch > epoch);
+        rig.begin_adding(table, 0..4);
+        rig.run_until(FAILOVER_MS - took_ms, |rig| rig.client.has_done());
+        rig.await_commit();
+    }
 }
