@@ -171,6 +171,8 @@ pub const LAG_MAX: Duration = SILENCE_LIMIT;
 /// One that stands still is set aside sooner if updates wait for it, as they do for a spare, or for two replicas of a shard.
 /// The writers must then have joined again well within their 2 s. The limit leaves a pause of 300 ms alone.
 pub const STALL_MAX: Duration = Duration::from_millis(450);
+/// Among over 32 members, so is any that has lately been steady after this long. Its workers' locks then hold nobody up for 2 s.
+pub const STALL_IN_A_CROWD_MAX: Duration = Duration::from_millis(700);
 /// Among over 32 members, one that still answers may be this far behind, though the writers then wait for their places. While
 /// a member trails there, the others make a third to a half less (journal/failures-at-peak.md).
 pub const LAG_IN_A_CROWD_MAX: Duration = Duration::from_secs(2);

@@ -18,7 +18,7 @@ pub use clock::Clock;
 use crate::Time;
 use crate::timing::{
     CUTS_TO_SETTLE, DELAY_LIMIT, DELAY_MEMORY, LAG_IN_A_CROWD_MAX, MARGIN, RELAPSE_IN_A_CROWD, SILENCE_LIMIT,
-    STEADY_MARGIN,
+    STALL_IN_A_CROWD_MAX, STEADY_MARGIN,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -105,7 +105,7 @@ impl Gauge {
     /// For how long it may be silent in a crowd that goes round. One that has lately come back from a long silence
     /// probably will again, and a wrong verdict costs the others more than the wait.
     pub fn patience_in_a_crowd(&self) -> Duration {
-        (PATIENCE_RATIO * self.longest).clamp(SILENCE_LIMIT, LAG_IN_A_CROWD_MAX)
+        (PATIENCE_RATIO * self.longest).clamp(STALL_IN_A_CROWD_MAX, LAG_IN_A_CROWD_MAX)
     }
 
     /// How much of its response time is not chance. Distance makes responses long, and overload makes them vary too.
@@ -244,7 +244,7 @@ impl Delays {
                 gauge.delay = gauge.delay.mul_f64(kept);
             }
             // A shorter one earns no patience.
-            if PATIENCE_RATIO * gauge.longest > SILENCE_LIMIT {
+            if PATIENCE_RATIO * gauge.longest > STALL_IN_A_CROWD_MAX {
                 gauge.longest = gauge.longest.mul_f64(remembered);
             }
             let Some(asked) = gauge.asked else { continue };

@@ -58,9 +58,11 @@ impl FailureDetector {
             let can_wait = map.crowd() > 0 && !self.is_changing() && !shared.strain.is_settling(shared.now);
             late_with_probes.extend(self.probes.slow_for(if can_wait { LOST_AFTER } else { lag_max }, now));
             let stalled = self.probes.overdue_by(STALL_MAX, now);
-            late_with_probes.extend(
-                stalled.iter().filter(|&&index| !is_active(index) || self.is_awaited(index, &stalled)),
-            );
+            let usual = self.probes.usual(now);
+            let is_gone = |it: &Gauge| map.crowd() > 0 && it.silence(now) > it.patience_in_a_crowd() + usual;
+            late_with_probes.extend(stalled.iter().filter(|&&index| {
+                !is_active(index) || self.is_awaited(index, &stalled) || is_gone(&self.probes.gauges[index])
+            }));
         }
         // Touching a new table's memory slows a node's work, and is no fault.
         late_with_cuts.retain(|&index| {

@@ -205,7 +205,8 @@ impl Foresight {
                     writers.get_mut(&batches.writer_id).filter(|it| it.incarnation == batches.incarnation);
                 writer.is_some_and(|writer| {
                     let lacks_some = writer.last_imaged(fetcher) < batches.last;
-                    writer.told = if lacks_some { writer.told } else { writer.applied };
+                    // Even a batch that has been applied is named. One that did not concern this node has not waited for it.
+                    writer.told = if lacks_some { writer.told } else { BatchNumber(0) };
                     lacks_some
                 })
             });

@@ -258,6 +258,30 @@ fn a_batch_waits_for_no_image_that_only_another_writer_needs() {
     story.await_commit_of(Rig::neighbour);
 }
 
+#[test]
+fn a_spare_is_not_awaited_for_a_batch_that_has_gone_without_it() {
+    let mut story = Story::new();
+    story.rig.freeze(story.others[0]);
+    story.rig.run_until(FAILOVER_MS, |rig| rig.map().active().count() < NODES.into());
+    story.rig.add(story.table);
+    let map = story.rig.map();
+    let is_spare = |it| map.shards.iter().any(|placement| placement.spares().contains(it));
+    let spare =
+        map.shards.iter().flat_map(|it| &it.holders).find(|it| is_spare(it) && **it != map.sequencer());
+    let spare = spare.unwrap().0 + 1;
+    let id = (0..RECORDS).find(|&id| !holders(&story.rig, story.table, id).contains(&spare)).unwrap();
+    let is_question = |it: &Request| matches!(it, Request::FetchImages(_));
+    story.rig.hold(move |it| it.to == spare && it.request().is_some_and(is_question));
+    story.rig.begin_adding(story.table, [id]);
+    story.rig.await_commit();
+    story.rig.run(PROMPT_MS);
+    story.rig.release();
+    story.rig.run(500);
+    story.rig.delivered.clear();
+    story.rig.run(500);
+    assert!(!story.rig.delivered.iter().any(|(_, it)| is_question(it)));
+}
+
 /// To set it aside would cost two changes of map, and gain nothing.
 #[test]
 fn a_member_that_answers_its_probes_may_stay_most_of_a_second_behind_the_cuts() {

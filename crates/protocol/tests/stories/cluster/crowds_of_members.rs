@@ -222,13 +222,14 @@ fn a_crowd_that_goes_round_waits_longer_for_a_member_that_has_lately_woken_and_k
 }
 
 #[test]
-fn a_crowd_that_goes_round_bears_several_members_that_stand_still_for_most_of_a_second() {
+fn a_crowd_that_goes_round_bears_several_members_that_stand_still_briefly_but_no_steady_one_for_a_second() {
     let mut rig = Rig::going_round(34, Settings::default());
     let members = without_a_role(&rig);
     rig.run(500);
-    assert!(stays_through_a_stop(&mut rig, &members[..4], 800));
+    assert!(stays_through_a_stop(&mut rig, &members[..4], 650));
     rig.run(1000);
     assert_eq!(rig.maps.len(), 1);
+    assert!(!stays_through_a_stop(&mut rig, &members[4..5], 850));
 }
 
 #[test]
