@@ -106,6 +106,8 @@ which [has gone](cheaper-meetings.md). So its three parts of two workers are now
 ## How long a crowd bears a silent member
 
 [The rule has changed](pacing-by-laggards.md#whom-a-crowd-sets-aside), so `a_crowd_that_goes_round_takes_a_member_back_soon_even_after_a_relapse` is replaced by `a_crowd_that_goes_round_waits_longer_for_a_member_that_has_lately_woken…`.
-A first stop must still be acted on within 1.5 s, and the member be back within 5 s. **A second stop now has 2.4 s, and the member is back after 6 to 11 s.** It also requires that a stop of 1.5 s is borne then, and no longer after a minute.
+A first stop must still be acted on within 1.5 s, and the member be back within 5 s. **A second stop now has 2.4 s, and the member is back after 6 to 11 s.** It also requires that a stop of 1.5 s is borne then, and no longer a minute later.
+
+`a_crowd_keeps_a_member_whose_every_trip_is_slow…` now keeps it for 4.7 s, for 1.7, and must have set it aside after 6.2 s, for 4.7. The earlier limit was for the sake of failovers, so a new story requires those within 5 s beside such a member, in twelve cases.
 
 `a_member_that_stops_together_with_the_holder_of_a_lock…` had been deleted with its rule of 650 ms. It is back with the same steps, for the rule of one second. The update must wait for 950 ms, and be done within 300 more, where it had 600 and 300.

@@ -25,10 +25,13 @@ Ten local nodes on four busy cores loaded 12 million records from 48 workers, wh
 
 ## Whom a crowd sets aside
 
-The 450 ms were meant to keep the longest wait under 2 s. But when a machine dies, updates wait for its workers' locks for the whole second anyway. So among over 32 members they now apply only when the sequencer is silent too.
+Among over 32 members, the 450 ms now apply only when the sequencer is silent too. Otherwise a member's limit is four times its longest recent silence, between 0.7 and 2 s, and that fades over half a minute.
+This is the idea of the accrual failure detector. **The price is up to a second more of waiting when an unsteady machine really dies.** A relapse keeps a member out for 7 s, as in a small cluster. It had been 30 s, and then none.
 
-A machine that has just woken from a long silence will probably do so again. So its limit is twice its longest recent silence, between 1 and 2 s, and that fades over half a minute. This is the idea of the accrual failure detector.
-**The price is up to a second more of waiting when such a machine really dies.** A relapse now keeps a member out for 7 s, as in a small cluster. It had been 30 s, and then none. None of these has been raced on real machines.
+The first version had twice the silence, and at least a second. Two runs on 64 machines changed that, and the result has not run there.
+
+- A slow machine was set aside twice in a minute, and was back within 2 s each time. Once it was silent for a second, and once its probes were slow for 2 s. Hence the four times. And slow probes, which hold up only a change of map, now have 5 s unless one is under way.
+- A frozen member kept the median machine waiting for 2.1 s. It was suspected after 1.2 s, the map opened 0.55 s later, half of which went into copying the tail, and the writers needed the rest. Hence the 0.7 s, which also shorten the tail.
 
 ## What the spares cost
 
@@ -43,7 +46,7 @@ The figures are shares of the calm rate, which is 11.6 to 12.7 million moves a s
 | The coordinator picks the steadiest members. A rebuild fills each with three shards, and passes the least steady third over. | 77, 71, 87% | 74, 40, 83% |
 | A spare answers as soon as any writer can go on. It used to wait for the last batch that it had been asked for. Copies read from the sequencer only if they must. | 80, 73, 89% | 75, 41, 85% |
 | Shards with the same replicas get the same spare, and the coordinator does not rank itself. | 80, 72%, not run | 75, 43%, not run |
-| Four questions to a spare may be under way. | **81, 75, SEED2A%** | **75, 44, SEED2B%** |
+| Four questions to a spare may be under way. | **81, 75, 90%** | **75, 44%**, not run to its end |
 
 **So the aim of 80% is met on two draws of three while members trail, and on one during the rebuild.** The fleet copies at 300 MB/s, which is ten times as hard on the links as a real rebuild.
 
@@ -53,6 +56,14 @@ The roles could not move during a rebuild, which takes minutes on real machines.
 
 Two more changes are by reasoning alone. A copy that is behind its schedule shrinks its READs only after four long transfers in a row, since a machine's pauses had the same effect as a narrow link.
 And a crowd drops a lost member with the map that ends the evening out, which saves one change of five.
+
+## On 64 machines
+
+One run on 2 billion records had all of this but the overlapping questions and the last limits. **The load set nobody aside,** and took 100 to 155 s. Calm, the cluster made 7 to 8 million moves a second.
+It kept **about 60% while one or two members trailed, and 52% during the rebuild,** where it had kept 35%. There were three copies again after 35 s, where that had taken 67. So the minute is met, and the 80% are missed.
+
+That build had a fault of this work, which the kept script 22500000256 found. A batch that does not concern a spare goes in a cut without it. If the spare had applied that before it was asked, it never named the batch,
+and the sequencer now awaited it for ever. That makes every cut look long, which shrinks the writers' shares to a sixteenth. The run's moves waited 15 ms in their queues on average, against 1 in a calm one, which would fit. It was not traced there.
 
 ## Not built
 
