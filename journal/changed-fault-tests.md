@@ -66,8 +66,9 @@ These follow [the deletions](one-way-to-come-back.md). Paths are in `crates/cli/
 | `a_restore_takes_the_checkpoint_that_has_replaced_the_one_it_checked` | It now requires that the named one is kept and restored. |
 | All others that said `newest`, in every suite | They give the last confirmed name. The walk's operator without logs so knows that name even while its disks are away. |
 | `a_restore_keeps_the_old_number_of_shards_if_more_would_not_fit` | It waits by `--nodes 5` in place of a roll call. |
+| The known issue of a restore after an upgrade | It could not run beside logs, and now turns them off. |
 | `crates/cli/tests/etcd.rs` | It relied on bug 406, and now requires a refusal without `--force`. |
-| Those on `Lab::new`, the witness and the short walks | They keep logs now. `Lab::cut_power` loses those. The witness's last restore is forced, and follows a recovery or takes its place. |
+| Those on `Lab::new`, the witness and the short walks | They keep logs now, but for the witness's salvages, which hung since its clients do not connect anew. `Lab::cut_power` loses the logs. The witness's last restore is forced, and follows a recovery or takes its place. |
 
 ## The crowd of stopped writers
 

@@ -39,4 +39,4 @@ Leaving it to the sequencer's machine would wait for ever if that one's supervis
 Of 196 tests of checkpoints, 55 failed when the log was simply turned on, and two hung. Their messages were not read one by one. Most cut the power and expect an empty cluster, so their rig now loses the logs with the power.
 One hang was a drain that waited for nodes with no disk, as documented. The other was a fault: nodes with too little memory for their logs tried for ever, and `farline up` said nothing. They now wait for an operator, and say why.
 
-A folder that 3f631199 had stopped on three machines came back byte for byte by `farline start` alone, and again after a stop into the logs.
+Five short walks with logs held, and one without them that had five power cuts. A folder that 3f631199 had stopped on three machines came back byte for byte by `farline start` alone, and again after a stop into the logs.

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from sandbox import conclude, farline
 
-UP = ("up", "--nodes", "3", "--memory", "64MiB", "--history", "1MiB")
+UP = ("up", "--nodes", "3", "--memory", "64MiB", "--history", "1MiB", "--redo", "off")
 LEFT_BY_THE_RELEASE = (
     '{"fabric":18,"protocol":74,"map":null,"configuration":{"founders":[],"founding":null,"roll_call":null,'
     '"proposed":1,"coordinator":0,"proposed_machines":0,"opened":null,"is_unused":false,"is_for_restore":false,'

@@ -155,6 +155,8 @@ impl Local {
                 .into();
         node_options
             .extend((self.agent_threads > 0).then(|| format!("--agent-threads={}", self.agent_threads)));
+        // Beside logs a salvage begins a history, which the workers would have to connect to anew.
+        node_options.extend((self.give_up || self.salvage.is_some()).then(|| "--redo=off".into()));
         let register = if self.no_etcd { Register::Directory } else { Register::Etcd };
         let mut cluster = Cluster::start(network, directory, self.farline.clone(), node_options, register)?;
         Tables::create(&mut Client::connect(&cluster.name)?, &self.shape)?;
@@ -176,7 +178,9 @@ impl Local {
             cluster.start_all(Program::Node)?;
             cluster.await_gates()?;
         }
-        cluster.farline(&["restore", "--checkpoint", name, "--force"])?;
+        let restore = ["restore", "--checkpoint", name, "--force"];
+        // With neither logs nor survivors, there is nothing to give up.
+        cluster.farline(if self.give_up && self.salvage.is_none() { &restore[..3] } else { &restore })?;
         audit::run(&cluster.name, &self.directory, heading(Role::Restored), Some(last_checkpoint))
     }
 
