@@ -7,3 +7,5 @@ These patches are not in the product, and may need work before they apply.
 - `crowd-gives-way.patch` has idle clients give way to starved ones after a failover. [No gain has been shown](../failures-at-peak.md).
 - `arbiter-probe.patch` has the sequencer log each second what its petitions wait for, and where its time goes. [It found the wait for values](../stocktaking.md).
 - `slowest-moves.patch` logs what moves wait for, and lets the pacing of sweeps, locks and cuts change during a run. [Two settings won](../the-slowest-moves.md).
+- `kept-tallies.patch` has a visit of `louvain` that waits for totals keep its sums. [It gained nothing](../cheaper-meetings.md).
+- `last-level-for-one.patch` gives the last few vertices of a large graph to one worker, and uses samples in fresh runs too. [It was slower](../cheaper-meetings.md).

@@ -27,8 +27,6 @@ const LANE_VISITS_MIN: usize = 1024;
 const LANE_LINKS_MIN: usize = 12_000;
 /// The most vertices that are visited [in turn](AtOnce::InTurn) by one read.
 pub const IN_TURN_MAX: usize = 2 * LANE_VISITS_MIN - 1;
-/// A level with no more than those has few records to read, however many links a block follows.
-const IN_TURN_LINKS_MAX: usize = 1 << 18;
 const VERTICES_IN_FLIGHT: RangeInclusive<usize> = 16_384..=49_152;
 
 /// In the place of a total that has not come. No true one is negative.
@@ -285,8 +283,7 @@ impl Block {
     fn begin(&mut self, share: &Share) {
         self.list_rows(share);
         // If the places become the communities, each may name one more, as its label.
-        let most = self.rows.len() * if self.fetch.total { 2 } else { 1 };
-        self.places.reset(most.min(share.owners.shape.vertices as usize));
+        self.places.reset(self.rows.len() * if self.fetch.total { 2 } else { 1 });
         self.rows.iter_mut().for_each(|id| *id = self.places.number(*id) as u32);
     }
 
@@ -387,8 +384,6 @@ pub fn visit(
 ) -> Result<()> {
     // Visits in one block see each other's moves and visits in two do not, so a second lane opens
     // only when blocks are large enough to be worth overlapping.
-    let is_whole_level =
-        matches!(at_once, AtOnce::InTurn(_)) && share.owners.shape.vertices as usize <= IN_TURN_MAX;
     let (at_once, lane_count) = match at_once {
         AtOnce::Overlapping(most) if !crew.is_in_order => {
             let most = most.clamp(1, crew.scaled(VERTICES_IN_FLIGHT));
@@ -400,10 +395,8 @@ pub fn visit(
     };
     let block_visits = (at_once / lane_count).min(VISITS_MAX);
     // Large blocks read less, but on a small level their moves collide for many sweeps.
-    let most_links = match is_whole_level {
-        true => IN_TURN_LINKS_MAX,
-        false => (share.owners.shape.vertices as usize).clamp(crew.scaled(BLOCK_LINKS), *BLOCK_LINKS.end()),
-    };
+    let most_links =
+        (share.owners.shape.vertices as usize).clamp(crew.scaled(BLOCK_LINKS), *BLOCK_LINKS.end());
     let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block { fetch, ..Block::default() }).collect();
     let mut waiting = vertices.peekable();
     let mut moves_in_flight = 0;

@@ -244,8 +244,8 @@ impl Mover {
         // Each worker takes the communities in an order of its own, or all would be in one at once.
         awake.sort_by_cached_key(|&vertex| self.memo(share, vertex).turn);
 
-        let visits_all = self.all.count == usize::from(self.start == Start::LargeGraph) && !self.are_alone();
-        if pace.is_large_graph() && visits_all && share.mean_links() >= SCREENED_LINKS_MIN {
+        let is_all_earlier = self.start == Start::Earlier && self.all.count == 0;
+        if pace.is_large_graph() && is_all_earlier && share.mean_links() >= SCREENED_LINKS_MIN {
             self.screen(crew, level, share, &mut awake)?;
         }
 

@@ -6,7 +6,6 @@ use anyhow::Result;
 use foldhash::HashMap;
 
 use super::atlas::Atlas;
-use super::block::IN_TURN_MAX;
 use super::dealing::Packing;
 use super::ladder::Ladder;
 use super::level::{Audited, Fetch, Level, Role};
@@ -331,14 +330,7 @@ impl Step<'_, '_> {
             return Ok(self.undo(true));
         }
         self.state.summary.modularity = modularity;
-        // A large graph's last few vertices are so heavy that their moves would collide for many sweeps. One worker is quicker.
-        let is_for_one = pace.is_large_graph()
-            && vertices as usize <= IN_TURN_MAX
-            && edges <= 2 * pace.graph_edges / self.crew.size as u64;
-        let shape = match is_for_one {
-            true => Shape { vertices, range_length: vertices },
-            false => Shape::new(vertices, edges, self.crew.size, self.crew.holders.len()),
-        };
+        let shape = Shape::new(vertices, edges, self.crew.size, self.crew.holders.len());
         let below = Vec::from_iter(self.state.levels.iter().map(|outline| outline.depot));
         let depot = Packing::new(shape, true).deal(self.crew, contracted.edges, &below)?;
         self.state.levels.push(Outline { shape, edges, depot, modularity });
