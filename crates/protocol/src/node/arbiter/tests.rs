@@ -101,15 +101,18 @@ fn a_value_that_a_drop_has_made_it_forget_is_not_read_until_the_drop_has_settled
 #[test]
 fn many_new_counters_are_asked_for_in_steps_and_each_only_once() {
     let (mut arbiter, metadata, count) = (Arbiter::new(100), metadata(), 3 * ENTRIES_PER_STEP);
-    let mut tests = petition((0..2 * count).map(|id| [((id % count) as u64, BELOW, 5)]));
-    assert_eq!(arbiter.prepare(&metadata, &mut tests), Err(Obstacle::Waits));
+    // One ruling has no room for them all.
+    let test = |first: usize| petition((first..first + 4096).map(|id| [((id % count) as u64, BELOW, 5)]));
+    let mut tests = Vec::from_iter((0..2 * count).step_by(4096).map(test));
+    assert!(tests.iter_mut().all(|it| arbiter.prepare(&metadata, it) == Err(Obstacle::Waits)));
     let steps = [(); 6].map(|()| {
         arbiter.await_some(&metadata);
         (arbiter.lookups.held.len() / ENTRIES_PER_STEP, arbiter.is_behind())
     });
     assert_eq!(steps, [(1, true), (2, true), (3, true), (3, true), (3, true), (3, false)]);
     answer_lookups(&mut arbiter, 5);
-    assert_eq!(arbiter.hear(&metadata, &mut tests, CutNumber(1)).unwrap().refused, 2 * count as u64);
+    let refused = tests.iter_mut().map(|it| arbiter.hear(&metadata, it, CutNumber(1)).unwrap().refused);
+    assert_eq!(refused.sum::<u64>(), 2 * count as u64);
 }
 
 #[test]
@@ -283,4 +286,14 @@ fn a_late_answer_counts_only_in_the_wait_for_which_it_was_asked() {
     assert_eq!(values.find(2), Found::Awaited);
     [8, 9].into_iter().for_each(|value| values.learn(2, ticket, value));
     assert!(matches!(values.find(2), Found::Cell(cell) if values.numbers[cell.index()] == 8));
+}
+
+#[test]
+fn a_stock_answers_a_lookup_whose_own_answer_then_counts_no_more() {
+    let (mut arbiter, errand) = with_a_question(10_000);
+    assert_eq!(known_value(&mut arbiter, 500), None);
+    arbiter.stocktaking.take(&mut arbiter.values, errand, StockList { rows: 1000, values: vec![(500, 2)] });
+    arbiter.hear(&metadata(), &mut petition([[(in_row(500), ADD, 1)]]), CutNumber(1)).unwrap();
+    answer_lookups(&mut arbiter, 2);
+    assert_eq!(known_value(&mut arbiter, 500), Some(3));
 }
