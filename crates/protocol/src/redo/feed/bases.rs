@@ -45,7 +45,8 @@ impl Feed {
             let has_more = self.may_begin() && self.write_bases(source);
             self.bases.next_turn = now + if has_more { PIECE_INTERVAL } else { SYNC_INTERVAL };
         }
-        self.bases.next_turn
+        // The node's ticks are enough for all but the next piece.
+        if self.bases.next_turn <= now + PIECE_INTERVAL { self.bases.next_turn } else { Time::MAX }
     }
 
     fn follow_catalog(&mut self, &Source { map, metadata, .. }: &Source) {

@@ -274,7 +274,8 @@ impl Feed {
                 self.send();
             }
         }
-        self.next_sync
+        // With nothing to send, the node's next tick is soon enough.
+        if self.queue.has_unsent() || self.tips.values().any(is_wanted) { self.next_sync } else { Time::MAX }
     }
 
     /// P4: the chain of the cut that is durable can go only once new bases have taken its place. So a run ends when it
