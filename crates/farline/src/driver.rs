@@ -115,7 +115,7 @@ impl Driver {
         self.attendance.admits(handover, &self.engine)
     }
 
-    /// Does all that needs no waiting, for the attendant. Returns for how long nothing has been sent or answered.
+    /// Does all that needs no waiting. Returns for how long nothing has been sent or answered.
     pub fn take_turn(&mut self) -> Duration {
         let now = self.clock.now();
         if self.on_commit_step.is_some() && self.engine.has_updates() {

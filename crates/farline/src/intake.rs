@@ -21,6 +21,8 @@ use std::sync::Arc;
 const UNWATCHED_STEPS_MAX: usize = 1024;
 /// The engine is given rows of about so many steps at a time, which stay in the nearest cache on their way.
 const STEPS_AT_A_TIME: usize = 1024;
+/// So many updates ask for their locks at once, and so make that trip while the program prepares its next call.
+const SENT_AT_ONCE_ROWS_MIN: usize = 1024;
 /// A client keeps room for so many records and sets between its calls.
 const SPARE_ITEMS_MAX: usize = 1 << 21;
 /// So many records of any size fit in one read.
@@ -284,7 +286,13 @@ impl Client {
         rows: Range<usize>,
         token_of: impl Fn(usize) -> Token,
     ) -> Result<()> {
-        self.take_in(lifetime, handover, |intake| intake.take_rows(checked, rows, token_of))
+        let needs_no_company = rows.len() >= SENT_AT_ONCE_ROWS_MIN;
+        self.take_in(lifetime, handover, |intake| {
+            intake.take_rows(checked, rows, token_of);
+            if needs_no_company {
+                intake.driver.take_turn();
+            }
+        })
     }
 
     #[inline]
