@@ -336,7 +336,7 @@ impl<'a> Updates<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn steps(&self, clause: &Clause, item: usize) -> impl Iterator<Item = Step> {
         let (shape, ids) = &self.records[clause.record];
         let place = shape.place(ids.word(item));

@@ -21,6 +21,7 @@ use std::sync::Arc;
 /// A column takes no further row once it has so many steps, counting one more for each row. It then stays in the cache
 /// while it is worked on, and costs little to divide.
 const STEPS_MAX: usize = 1 << 13;
+const PREFETCHED_ITEMS: usize = 16;
 
 pub type Boxed = Box<Column>;
 
@@ -142,6 +143,13 @@ impl Column {
     #[inline]
     pub fn filled(&self, row: usize) -> Filled<'_> {
         self.all().row(row)
+    }
+
+    /// Asks for the memory of its first few records, which a longer update has outside the box.
+    #[inline]
+    pub fn prefetch_first_row(&self) {
+        prefetch_all(&self.places[..self.places.len().min(PREFETCHED_ITEMS)]);
+        prefetch_all(&self.operands[..self.operands.len().min(PREFETCHED_ITEMS)]);
     }
 
     /// Those of one row.

@@ -74,6 +74,7 @@ impl Writer {
             column::prefetch(self.locking.updates.columns().get(2 * PREFETCH_AHEAD));
             let later = self.locking.updates.columns().get(PREFETCH_AHEAD);
             self.locking.holds.prefetch(later.and_then(|later| later.holds.first().copied()));
+            later.inspect(|later| later.prefetch_first_row());
             self.decide_rows(&mut column, batch, portion);
             let (Findings { staying, losers, .. }, boxes) = (&self.findings, &mut self.queues.boxes);
             self.locking.load_bytes -= (column.updates() - staying.len()) * column.form.load_bytes();

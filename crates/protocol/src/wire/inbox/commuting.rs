@@ -14,9 +14,14 @@ use crate::model::table::Place;
 use crate::model::update::Change;
 use farline_verbs::prefetch_all;
 use farline_verbs::rules::Rule;
+use std::sync::Arc;
 
 /// So many recent entries are remembered, so that a popular counter's additions are summed.
 const RECENT_BITS: u32 = 12;
+/// Of such a cell, these bits name the row. The others are of its record's hash, and spare most looks at another's row.
+const ROW_BITS: u32 = (1 << 24) - 1;
+/// So many forms keep their targets for a batch, since updates of several lengths may take turns.
+const AIMS: usize = 32;
 
 /// Where the entries for one of a form's records go.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +47,9 @@ pub(super) struct Commuting {
     pub is_over: bool,
     use_index: Index,
     uses: Vec<Use>,
-    targets: Vec<Target>,
+    /// By its count of steps, a form that the batch has had, and its targets. The `last` is that of the updates in hand.
+    aims: [(Option<Arc<Form>>, Vec<Target>); AIMS],
+    last: usize,
     /// By a hash of its offset, where a record was last in some column. It may be any number.
     recent: Vec<u32>,
 }
@@ -55,6 +62,7 @@ impl Commuting {
         }
         self.columns.clear();
         self.is_over = false;
+        self.aims.iter_mut().for_each(|(form, _)| *form = None);
         self.use_index.reset(self.uses.len());
         self.uses.clear();
     }
@@ -74,13 +82,22 @@ impl Commuting {
     }
 
     /// Finds the columns for a form's updates, unless they do not commute.
-    pub fn aim(&mut self, form: &Form) {
+    #[inline]
+    pub fn aim(&mut self, form: &Arc<Form>) {
+        self.last = form.steps().len() % AIMS;
+        if !self.aims[self.last].0.as_ref().is_some_and(|known| Arc::ptr_eq(known, form)) {
+            self.aims[self.last].0 = Some(Arc::clone(form));
+            self.find_targets(form);
+        }
+    }
+
+    fn find_targets(&mut self, form: &Form) {
         // An update of many records mostly does the same to each.
         let is_like_the_last = |record: usize| {
             let stroke = |edit: &FormEdit| (edit.span, edit.change, edit.is_plain);
             form.edits(record).iter().map(stroke).eq(form.edits(record - 1).iter().map(stroke))
         };
-        self.targets.clear();
+        self.aims[self.last].1.clear();
         let mut last = None;
         for record in 0..form.records() {
             let (table, edits, locked) = (form.table(record), form.edits(record), form.lock_number(record));
@@ -95,7 +112,7 @@ impl Commuting {
             };
             last = Some((kind, column));
             if locked.is_some() || !edits.is_empty() {
-                self.targets.push(Target { record: record as u32, column, locked });
+                self.aims[self.last].1.push(Target { record: record as u32, column, locked });
             }
         }
         self.recent.resize(1 << RECENT_BITS, 0);
@@ -103,19 +120,22 @@ impl Commuting {
 
     #[inline]
     pub fn push(&mut self, form: &Form, places: &[Place], operands: &[u64], words: &[Words], guard: Guard) {
-        for &Target { record, column, locked } in &self.targets {
+        for &Target { record, column, locked } in &self.aims[self.last].1 {
             let (place, edits) = (places[record as usize], form.edits(record as usize));
             let Column { rows, operands: all, .. } = &mut self.columns.list[column as usize];
             let own = edits.iter().map(|edit| operands[edit.step as usize]);
             if locked.is_none() && guard == Guard::NONE {
                 let cell = (place.offset ^ u64::from(column)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
                 let last = &mut self.recent[(cell >> (u64::BITS - RECENT_BITS)) as usize];
-                if rows.get(*last as usize).is_some_and(|it| (it.offset, it.guard) == (place.offset, guard)) {
-                    let sums = all[*last as usize * edits.len()..].iter_mut();
+                let (mark, row) = ((cell >> 20) as u32 & !ROW_BITS, (*last & ROW_BITS) as usize);
+                if *last & !ROW_BITS == mark
+                    && rows.get(row).is_some_and(|it| (it.offset, it.guard) == (place.offset, guard))
+                {
+                    let sums = all[row * edits.len()..].iter_mut();
                     sums.zip(own).for_each(|(sum, operand)| *sum = sum.wrapping_add(operand));
                     continue;
                 }
-                *last = rows.len() as u32;
+                *last = mark | rows.len() as u32 & ROW_BITS;
             }
             rows.push(Row::new(place, guard, locked.map_or(Words::NONE, |at| words[at as usize])));
             all.extend(own);

@@ -212,7 +212,7 @@ fn batches_of_forms_that_go_wrong(has_only_moves: bool) -> (usize, usize) {
             span: Span::new(8 * word, 8),
             action,
         };
-        Form::of(&Vec::from_iter(steps.iter().map(step)), &mut Vec::new())
+        std::sync::Arc::new(Form::of(&Vec::from_iter(steps.iter().map(step)), &mut Vec::new()))
     });
     let (mut wrong, mut entries) = (0, 0);
     for _ in 0..400 {

@@ -5,6 +5,7 @@ use crate::model::bounded::Guard;
 use crate::model::form::Form;
 use crate::model::slot::Words;
 use crate::model::table::Place;
+use std::sync::Arc;
 
 /// Takes a run of updates that commit, in the order in which they have been decided.
 #[derive(Debug)]
@@ -16,7 +17,7 @@ pub struct Updates<'a> {
 
 impl Changes {
     /// Begins a run of updates of one form.
-    pub fn column<'a>(&'a mut self, form: &'a Form) -> Updates<'a> {
+    pub fn column<'a>(&'a mut self, form: &'a Arc<Form>) -> Updates<'a> {
         self.commuting.aim(form);
         Updates { changes: self, form, has_edits: form.tests().len() < form.steps().len() }
     }
