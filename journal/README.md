@@ -111,6 +111,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [testing-stewards-and-locks.md](testing-stewards-and-locks.md): an outside test of the stewards and the locks.
 - [testing-the-redo-log.md](testing-the-redo-log.md): testing the redo log from outside.
 - [updates-in-columns.md](updates-in-columns.md): updates in columns.
+- [where-the-cycles-go.md](where-the-cycles-go.md): the profile of a move, and every interface against 3f631199.
 - [other-paths](other-paths/README.md): patches that were tried and not taken.
 - [missing-posts.md](missing-posts.md): telling a missing post from none.
 - [turns-for-transactions.md](turns-for-transactions.md): turns for transactions that keep losing.

@@ -35,7 +35,7 @@ so little but the bytes can be trusted. No run had a violation.
 | The same by the relay under TLS | 2.02, 2.04, 1.90 | 1.67, 1.84, 1.56 |
 | Twelve nodes under TLS, thousands a second | 646, 761, 572 | 571, 782, 410 |
 
-The rows of `tools/interfaces` have not been timed against 3f631199.
+The rows of `tools/interfaces` [were timed later](where-the-cycles-go.md#against-3f631199).
 
 ## Why it is not half
 

@@ -9,3 +9,4 @@ These patches are not in the product, and may need work before they apply.
 - `slowest-moves.patch` logs what moves wait for, and lets the pacing of sweeps, locks and cuts change during a run. [Two settings won](../the-slowest-moves.md).
 - `kept-tallies.patch` has a visit of `louvain` that waits for totals keep its sums. [It gained nothing](../cheaper-meetings.md).
 - `last-level-for-one.patch` gives the last few vertices of a large graph to one worker, and uses samples in fresh runs too. [It was slower](../cheaper-meetings.md).
+- `one-write-a-poll.patch` has a poll receive before it sends, behind a switch that the patch lacks. [It gained nothing](../where-the-cycles-go.md).
