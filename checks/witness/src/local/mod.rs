@@ -170,7 +170,9 @@ impl Local {
         audited?;
 
         let listed = farline_admin::checkpoints(&cluster.name, &[])?.checkpoints;
-        let name = &listed.first().context("there is no checkpoint")?.name;
+        let whole =
+            listed.iter().find(|it| !it.tables.iter().any(|table| farline_admin::is_damaged_copy(table)));
+        let name = &whole.context("there is no checkpoint")?.name;
         if self.salvage.is_none() {
             cluster.signal(Program::Node, &(0..cluster.machines()).collect::<Vec<_>>(), Signal::KILL)?;
             // A checkpoint is on three machines, so two may lose their disks as well.

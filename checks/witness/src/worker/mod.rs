@@ -124,6 +124,10 @@ fn take_orders() {
         STOP_AT_STEP.store(step, Relaxed);
     }
     ENDING.store(true, Relaxed);
+    // Its crew may have been killed, and a worker that is caught in a loop would fill the disk with its recording.
+    thread::sleep(Duration::from_nanos(6 * PATIENCE_AT_END_NS as u64));
+    eprintln!("a worker has not finished long after its run");
+    std::process::exit(1);
 }
 
 fn rest_if_told() {
@@ -183,6 +187,12 @@ impl Worker {
             }
         } else if !matches!(error, Error::TimedOut(_)) {
             self.recorder.note(&Event::Unexpected(error.to_string()));
+        }
+        // Every further call would fail at once.
+        if matches!(error, Error::WentBack { .. }) {
+            self.recorder.flush();
+            eprintln!("a worker cannot go on: {error}");
+            std::process::exit(1);
         }
     }
 
