@@ -44,3 +44,32 @@ what is left, and the rest could not go without the reasons for them.
 
 The users' pages were shortened at the same time, and that went too far at first. It dropped accepted titles of columns, rules for
 numbers, defaults, exit statuses, and the names of JSON fields and metrics. A program can rely on those, so they were put back.
+
+## From 58,000 words to under 50,000
+
+At 3550dc01 the README, docs/ and the bindings' pages had 58,200 words by `wc -w`, after the redo log, the stewards and keyed tables had each
+added pages. The aim was 50,000, with every reason, limit, format and upgrade step kept.
+
+| Step | Words saved |
+| --- | --: |
+| The design pages cite a rule where they had retold it, and leave the operator's view to the operators' pages. The glossary keeps the words that no first page defines. Paths of source files go. | 5,080 |
+| The operators' and users' pages give each step on one page, and the known issues do not repeat their headings. | 1,930 |
+| Two further passes over sentences that announce a page, or repeat a script's own usage. | 1,050 |
+
+The rest was left to the page of figures.
+
+A wrong guess was that the deleted restore machinery would pay for much of it. Its pages had been rewritten with the code, and only the changelog's
+`"newest"` and two help texts still described it.
+
+About 200 paths went from the design pages. Every rule that had one is a variant of `Rule`, so a search for `Rule::R4` finds all its code, where the
+list of paths could go out of date. ARCHITECTURE.md names the code of each step, and a test checks those names.
+
+What went without being said elsewhere in the manual retold the code, and no promise or reason rests on it:
+
+- Some thresholds, such as the 32 founders from which one adds the others, and the exact margin by which an unsent update is given up.
+- Which fields the first trip of a read leaves out, and that a small lone read goes to few members.
+- The names of the client's two background threads, of a stop's record, and of the steps that end an epoch where members may lag.
+- Three diagrams that repeated the text beside them, two samples of output, and the guide's example of `louvain`, which has its own page.
+
+Two ways to a lower count were not taken. Moving the layouts or the models' differences to pages that are not counted would leave as much to read.
+Writing tables without blanks round their bars would only have fooled `wc`.

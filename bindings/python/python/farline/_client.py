@@ -315,7 +315,7 @@ class Client(Reader, KeyedCalls):
     def checkpoint(self, observe: Observer = lambda *_: None, *, keep: int = 2) -> Checkpoint:
         """Writes one committed state of all tables to the nodes' disks, while updates go on.
 
-        The latest `keep` checkpoints stay, counting this one, as far as the disks have room.
+        The latest `keep` checkpoints stay, counting this one.
         """
         observe = eager(observe, "the observer")
         return carry_out(
