@@ -61,7 +61,7 @@ The rest was left to the page of figures.
 A wrong guess was that the deleted restore machinery would pay for much of it. Its pages had been rewritten with the code, and only the changelog's
 `"newest"` and two help texts still described it.
 
-About 200 paths went from the design pages. Every rule that had one is a variant of `Rule`, so a search for `Rule::R4` finds all its code, where the
+About 250 paths went from the design pages. Every rule that had one is a variant of `Rule`, so a search for `Rule::R4` finds all its code, where the
 list of paths could go out of date. ARCHITECTURE.md names the code of each step, and a test checks those names.
 
 What went without being said elsewhere in the manual retold the code, and no promise or reason rests on it:
@@ -69,7 +69,7 @@ What went without being said elsewhere in the manual retold the code, and no pro
 - Some thresholds, such as the 32 founders from which one adds the others, and the exact margin by which an unsent update is given up.
 - Which fields the first trip of a read leaves out, and that a small lone read goes to few members.
 - The names of the client's two background threads, of a stop's record, and of the steps that end an epoch where members may lag.
-- Three diagrams that repeated the text beside them, two samples of output, and the guide's example of `louvain`, which has its own page.
+- Three diagrams that repeated the text beside them, two samples of output, a sample run of `one-of-many`, and the guide's example of `louvain`, which has its own page.
 
 Two ways to a lower count were not taken. Moving the layouts or the models' differences to pages that are not counted would leave as much to read.
 Writing tables without blanks round their bars would only have fooled `wc`.
