@@ -228,6 +228,14 @@ This draw lost 7% of its time, and one machine up to 64%. The relay's and the ar
 | A member is frozen for 3 s. | 7.0 M | 2.6 s | 5.2 s | |
 | A witness and another are cut off and killed. The sequencer was meant, but its role had just moved. | 7.9 M | 2.1 s | 35 s, with 50% until then | 35 s |
 
+## The final code
+
+Only the full size can show whether the final core carries the customer's load for five minutes, on two draws. The same machines also answer these.
+
+1. What do 3f631199, a larger window, large calls, `bounded` and `louvain` make there?
+2. How long do others wait when a member is frozen, when workers are paused and killed, and when the sequencer's machine and another are destroyed?
+3. What does the redo log cost on 256 million records? The machines' disks are too small for 2 billion.
+
 ## One machine
 
 This is `0dc8cf44` in turn with 3f631199 on 32 quiet cores, with five nodes and three runs of 4 s each.
