@@ -7,6 +7,7 @@ mod common;
 mod faults;
 mod history;
 mod lifetimes;
+mod released;
 
 use farline::{Client, Schema, Type};
 use farline_keyed::KeyedTable;
