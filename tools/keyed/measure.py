@@ -1,6 +1,6 @@
 """Times keyed tables from Python, beside Redis. Both are started on the cores that this process has.
 
-    python tools/keyed/measure.py [--keys 1000000] [--redis-port PORT] [--names]
+    python tools/keyed/measure.py [--keys 1000000] [--redis-port PORT] [--names] [--memory-gib 26]
 
 It needs the packages farline, redis and hiredis, and redis-server if a port is given. Each figure is the
 median of the calls that are timed, and the filling is timed as a whole.
@@ -86,8 +86,10 @@ def main() -> None:
     parser.add_argument("--keys", type=int, default=1_000_000)
     parser.add_argument("--redis-port", type=int)
     parser.add_argument("--names", action="store_true", help="names of 25 bytes, and not numbers")
+    parser.add_argument("--memory-gib", type=int, help="for each node: 26 hold 100 million numbers")
     given = parser.parse_args()
-    with farline.LocalCluster(3) as cluster, farline.Client(cluster) as client:
+    memory = given.memory_gib and given.memory_gib << 30
+    with farline.LocalCluster(3, memory_bytes=memory) as cluster, farline.Client(cluster) as client:
         table = client.create_keyed_table("table", RECORD, key="S25" if given.names else "u8")
         calls: Calls = {"insert": table.insert, "find": table.find, "delete": table.delete}
         measure("farline, three copies", calls, given.keys, given.names)

@@ -58,7 +58,7 @@ impl Changes {
         }
         let update = self.counts.len() - 1;
         self.tested.0.push(update, bucket.number);
-        self.tested.1.push(bucket.heading());
+        self.tested.1.push(bucket.heading);
         self.set_heading(bucket.number, bucket.next_heading(depth));
         update
     }
@@ -124,8 +124,10 @@ impl Changes {
             updates.set(ids, parts.present, 1).with_lengths(lengths);
             for (spec, _) in parts.records.schema().fields() {
                 let field = parts.records.field::<Untyped>(&spec.name)?;
-                let records = self.records.chunks(parts.records.record_bytes());
-                let values = Vec::from_iter(records.map(|record| &record[field.range()])).concat();
+                let mut values = Vec::with_capacity(ids.len() * spec.kind.bytes());
+                for record in self.records.chunks(parts.records.record_bytes()) {
+                    values.extend_from_slice(&record[field.range()]);
+                }
                 updates.set(ids, field, Column::each(values)).with_lengths(lengths);
             }
         }

@@ -14,13 +14,13 @@ impl KeyedTable {
         let packed = keys.packed(self.key_type())?;
         let keys = Vec::from_iter(packed.chunks(self.key_bytes()));
         let fates = self.in_rounds(client, &keys, &first_positions(&keys), |_, sighting, open| {
-            let (present, settled): (Vec<_>, _) =
+            let (mut present, settled): (Vec<_>, _) =
                 (0..open.len()).partition(|&key| sighting.spots[key].found.is_some());
             let mut plan = self.plan(settled);
-            for group in sighting.groups(present.into_iter()) {
+            for group in sighting.groups(&mut present) {
                 let bucket = sighting.bucket(group[0]);
                 let update = plan.changes.begin(bucket, bucket.depth().expect("it owns a key"));
-                for key in group {
+                for &key in group {
                     let (place, id) = sighting.spots[key].found.expect("it is present");
                     plan.changes.set_entry(bucket.number, place, VACANT);
                     plan.changes.delete(id);

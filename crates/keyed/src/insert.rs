@@ -105,7 +105,8 @@ impl KeyedTable {
         given: impl Fn(usize) -> (&'a [u8], &'a [u8]),
     ) -> Result<Plan> {
         let spots = &sighting.spots;
-        let (settled, absent): (_, Vec<_>) = (0..spots.len()).partition(|&key| spots[key].found.is_some());
+        let (settled, mut absent): (_, Vec<_>) =
+            (0..spots.len()).partition(|&key| spots[key].found.is_some());
         let mut plan = Plan { has_new_ids: true, ..self.plan(settled) };
         if absent.is_empty() {
             return Ok(plan);
@@ -113,12 +114,16 @@ impl KeyedTable {
         let mut ids = vec![None; spots.len()];
         absent.iter().zip(self.take_ids(client, absent.len())?).for_each(|(&key, id)| ids[key] = Some(id));
         let id_of = |key: usize| ids[key].expect("only keys with an id are grouped");
-        let mut groups = sighting.groups(absent.into_iter().filter(|&key| ids[key].is_some()));
+        absent.retain(|&key| ids[key].is_some());
+        let mut groups = sighting.groups(&mut absent);
         let most = KEYS_PER_BUCKET_MAX
             .min(BYTES_PER_BUCKET_MAX / (self.key_bytes() + self.records().record_bytes()));
-        groups.iter_mut().for_each(|group| self.put_back(group.drain(most.min(group.len())..).map(id_of)));
+        for group in groups.iter_mut().filter(|group| group.len() > most) {
+            self.put_back(group[most..].iter().map(|&key| id_of(key)));
+            *group = &group[..most];
+        }
 
-        let fits = |group: &[usize]| vacancies(sighting.bucket(group[0])).count() >= group.len();
+        let fits = |group: &[usize]| spots[group[0]].vacancies.take(group.len()).count() == group.len();
         let crowded = groups.iter().filter(|group| !fits(group));
         let residents =
             Vec::from_iter(crowded.flat_map(|group| occupied(sighting.bucket(group[0]))).map(id_in));
@@ -126,14 +131,14 @@ impl KeyedTable {
         let mut hashes = residents.chunks(self.key_bytes()).map(|key| self.parts.hash(key));
 
         let mut deepest = 0;
-        for group in &groups {
+        for group in groups.iter().copied() {
             let bucket = sighting.bucket(group[0]);
             let depth = bucket.depth().expect("it owns a key");
             let newcomers = group.iter().map(|&key| (spots[key].hash.entry(id_of(key)), spots[key].hash));
             let update;
             if fits(group) {
                 update = plan.changes.begin(bucket, depth);
-                for (place, (entry, _)) in vacancies(bucket).zip(newcomers) {
+                for (place, (entry, _)) in spots[group[0]].vacancies.zip(newcomers) {
                     plan.changes.set_entry(bucket.number, place, entry);
                 }
             } else {
@@ -160,12 +165,8 @@ impl KeyedTable {
     }
 }
 
-fn vacancies(bucket: Bucket<'_>) -> impl Iterator<Item = usize> {
-    (0..ENTRIES).filter(move |&place| bucket.entries()[place] == VACANT)
-}
-
 fn occupied(bucket: Bucket<'_>) -> impl Iterator<Item = u64> {
-    bucket.entries().iter().copied().filter(|&entry| entry != VACANT)
+    bucket.entries.iter().copied().filter(|&entry| entry != VACANT)
 }
 
 /// Halves a bucket until its entries fit. The first leaf keeps its number.
@@ -185,7 +186,7 @@ fn split(number: u64, depth: u32, entries: Vec<(u64, Hash)>, leaves: &mut Vec<Le
 /// The new buckets need no condition. Only a split of `bucket` can bring them forth, so they are still zeros.
 fn write_leaves(changes: &mut Changes, bucket: Bucket, leaves: &[Leaf]) {
     let (first, others) = leaves.split_first().expect("a split leaves two or more");
-    for (place, &old) in bucket.entries().iter().enumerate() {
+    for (place, &old) in bucket.entries.iter().enumerate() {
         let entry = first.entries.get(place).copied().unwrap_or(VACANT);
         if entry != old {
             changes.set_entry(bucket.number, place, entry);

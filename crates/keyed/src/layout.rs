@@ -158,28 +158,40 @@ pub fn id_in(entry: u64) -> u64 {
 #[derive(Clone, Copy, Debug)]
 pub struct Bucket<'a> {
     pub number: u64,
-    pub words: &'a [u64],
+    /// Its depth in the lowest byte, and above that a count of its changes, so that no heading ever comes back.
+    pub heading: u64,
+    pub entries: &'a [u64],
 }
 
-impl<'a> Bucket<'a> {
-    /// Its depth in the lowest byte, and above that a count of its changes, so that no heading ever comes back.
-    pub fn heading(self) -> u64 {
-        self.words[0]
-    }
-
+impl Bucket<'_> {
     pub fn next_heading(self, depth: u32) -> u64 {
-        ((self.heading() >> 8) + 1) << 8 | u64::from(depth)
+        ((self.heading >> 8) + 1) << 8 | u64::from(depth)
     }
 
     /// It owns the hashes whose lowest so many bits are its number. It has no depth until a split brings it forth.
     pub fn depth(self) -> Option<u32> {
-        match self.heading() as u8 {
+        match self.heading as u8 {
             0 => (self.number < 1 << FIRST_DEPTH).then_some(FIRST_DEPTH),
             depth => Some(u32::from(depth).min(ID_BITS)),
         }
     }
 
-    pub fn entries(self) -> &'a [u64] {
-        &self.words[1..]
+    /// Those of the entries that pass a `test`.
+    pub fn places(self, test: impl Fn(u64) -> bool) -> Places {
+        Places(self.entries.iter().rfold(0, |bits, &entry| bits << 1 | u32::from(test(entry))))
+    }
+}
+
+/// Some places among a bucket's entries, with a bit for each. They come in rising order.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Places(u32);
+
+impl Iterator for Places {
+    type Item = usize;
+
+    fn next(&mut self) -> Option<usize> {
+        let place = (self.0 != 0).then(|| self.0.trailing_zeros() as usize)?;
+        self.0 &= self.0 - 1;
+        Some(place)
     }
 }

@@ -3,7 +3,7 @@
 //! The index has no directory. A reader guesses how deep a key's bucket is, and the bucket that it gets either owns the
 //! key or shows where to look next. Whatever the owner held at that moment is the answer, so no snapshot is needed.
 
-use crate::layout::{Bucket, FIRST_DEPTH, Hash, ID_BITS, id_in};
+use crate::layout::{Bucket, FIRST_DEPTH, Hash, ID_BITS, Places, VACANT, id_in};
 use crate::{BATCH_KEYS, KeyedTable, Keys};
 use farline::{Client, Error, Records, Result};
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,23 +31,24 @@ pub(crate) struct Spot {
     heading: u64,
     /// Which of the reads has that bucket, and where.
     read: (u32, u32),
+    /// The entries that are vacant, and those that may be the key's. They are noted while the bucket is in the cache.
+    pub vacancies: Places,
+    candidates: Places,
     /// The key's place among the bucket's entries, and its id.
     pub found: Option<(usize, u64)>,
 }
 
 impl Sighting {
     pub fn bucket(&self, key: usize) -> Bucket<'_> {
-        let Spot { bucket, read: (read, index), .. } = self.spots[key];
-        Bucket { number: bucket, words: self.reads[read as usize].words(index as usize) }
+        let Spot { bucket, heading, read: (read, index), .. } = self.spots[key];
+        Bucket { number: bucket, heading, entries: &self.reads[read as usize].words(index as usize)[1..] }
     }
 
     /// Puts together the `keys` that were seen in the same state of the same bucket.
-    pub fn groups(&self, keys: impl Iterator<Item = usize>) -> Vec<Vec<usize>> {
-        let mut sorted =
-            Vec::from_iter(keys.map(|key| (self.spots[key].bucket, self.spots[key].heading, key)));
-        sorted.sort_unstable();
-        let groups = sorted.chunk_by(|one, next| (one.0, one.1) == (next.0, next.1));
-        groups.map(|group| group.iter().map(|it| it.2).collect()).collect()
+    pub fn groups<'a>(&self, keys: &'a mut [usize]) -> Vec<&'a [usize]> {
+        let state = |key: usize| (self.spots[key].bucket, self.spots[key].heading);
+        keys.sort_by_cached_key(|&key| state(key));
+        keys.chunk_by(|&one, &next| state(one) == state(next)).collect()
     }
 }
 
@@ -86,10 +87,9 @@ impl KeyedTable {
         let mut sighting = self.find_buckets(client, keys)?;
         let (mut candidates, mut ids) = (Vec::new(), Vec::new());
         for (key, spot) in sighting.spots.iter().enumerate() {
-            let entries = sighting.bucket(key).entries().iter().enumerate();
-            for (place, &entry) in entries.filter(|&(_, &entry)| spot.hash.may_own(entry)) {
+            for place in spot.candidates {
                 candidates.push((key, place));
-                ids.push(id_in(entry));
+                ids.push(id_in(sighting.bucket(key).entries[place]));
             }
         }
         if !ids.is_empty() {
@@ -112,6 +112,8 @@ impl KeyedTable {
             bucket: hash.bucket(guess),
             heading: 0,
             read: (0, 0),
+            vacancies: Places::default(),
+            candidates: Places::default(),
             found: None,
         });
         let mut sighting = Sighting { reads: Vec::new(), spots: spots.collect() };
@@ -127,11 +129,14 @@ impl KeyedTable {
             let mut indexes = 0..;
             sought.retain(|&key| {
                 let (spot, index) = (&mut sighting.spots[key], indexes.next().expect("it has no end"));
-                let bucket = Bucket { number: spot.bucket, words: read.words(index as usize) };
-                (spot.read, spot.heading) = ((trip, index), bucket.heading());
+                let words = read.words(index as usize);
+                let bucket = Bucket { number: spot.bucket, heading: words[0], entries: &words[1..] };
+                (spot.read, spot.heading) = ((trip, index), bucket.heading);
                 match bucket.depth() {
                     Some(depth) if spot.hash.bucket(depth) == spot.bucket => {
                         depths += u64::from(depth);
+                        spot.vacancies = bucket.places(|entry| entry == VACANT);
+                        spot.candidates = bucket.places(|entry| spot.hash.may_own(entry));
                         return false;
                     }
                     Some(depth) => spot.bucket = spot.hash.bucket(depth),
