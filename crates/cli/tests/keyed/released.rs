@@ -21,7 +21,8 @@ fn assert_whole(client: &mut Client, name: &str, kind: Type, count: u64) {
     let table = KeyedTable::open(client, name).unwrap();
     let keys = |end: u64| Vec::from_iter((0..end).flat_map(|number| key(kind, number)));
     // Every third key was deleted, and then the first was inserted again.
-    let id_of = |number: u64| if number == 0 { Some(count) } else { (number % 3 != 0).then_some(number) };
+    let id_of =
+        |number: u64| if number == 0 { Some(count) } else { (!number.is_multiple_of(3)).then_some(number) };
     let ids = Vec::from_iter((0..count).map(id_of));
     assert_eq!((table.key_type(), table.count(client).unwrap()), (kind, count / 3 * 2 + 1));
     assert_eq!(table.find(client, &Packed(&keys(count))).unwrap(), ids, "{name}");
