@@ -41,6 +41,18 @@ a dropped table cannot be read, so all that lands between the last copy and the 
 table that can be made read-only, as adding a field does. Until then the memory of deleted keys comes back only by an export
 and a load.
 
+## Adding a field
+
+It was not built, since no safe form of it can be written on the public client. Both designs were judged on paper.
+
+- **In place, if the slot has room.** The schema is in the nodes' metadata, so this needs a new event. A record's size is also
+  part of its `Place`, by which writers and the combiner tell records apart and stewards check them, so an old and a new handle
+  would name one slot as two records. And `set_record` through an old handle writes the padding, where the new field may lie.
+- **By a copy.** One new event would freeze a table: it evicts the writers as a drop does, and from then on they, the stewards
+  and the combiner refuse its updates. The copy then takes the name by `Install`, as the restore of one table does, and old
+  handles get `NoSuchTable`. A copier that dies leaves the old table whole but frozen, so there must be a thaw, and the redo log
+  must keep the state. This serves records of any size, and gives `compact` too, so it is the one to build, model first.
+
 ## Creation
 
 Four tables cannot be created in one step. Parts with fixed names were rejected, since a creator or a dropper that wakes
@@ -72,7 +84,38 @@ One key alone takes 0.1 ms to miss, 0.2 to find, 0.9 to delete and 1.5 to insert
 0.2 for each. The slowest call on the way to 16 million took 2.5 s. 100 million keys were not tried, for lack of memory, nor
 were Rust and C timed by themselves.
 
+### In a release build, on a quiet machine
+
+The same program ran on four cores beside Redis 8, with a million keys. The second row notes a bucket's vacant and matching
+entries as two masks when it is first read, and no longer allocates a list for each bucket. The first two rows were run in turn.
+
+| | Fill | Insert | Find | Miss | Delete |
+| --- | --: | --: | --: | --: | --: |
+| Before, three runs | 266 to 275 | 256 to 307 | 2,146 to 2,980 | 2,323 to 3,073 | 424 to 485 |
+| With masks, three runs | 254 to 300 | 286 to 318 | 2,163 to 3,119 | 2,714 to 3,677 | 451 to 495 |
+| Redis, six runs | 272 to 285 | 199 to 228 | 653 to 711 | 678 to 761 | 718 to 758 |
+| With masks, names, one run | 236 | 245 | 1,752 | 2,450 | 449 |
+| Redis, names, one run | 292 | 243 | 873 | 912 | 1,026 |
+
+Finding numbers is 3.2 to 4.6 times as fast as in Redis, and inserting only 1.3 to 1.6 times. The masks' gain in time is within
+the noise. On a loaded machine, in three pairs of runs, they took the client's CPU for an insertion from 4.2 µs to between 3.2
+and 3.6, though the nodes' figures moved by a tenth or two as well. The client's profile is flat, and a call waits for the nodes between its
+steps. Rows of one form, and planning one part of a batch while another commits, were not tried.
+
+A run with 100 million keys was ended after 500 s, and no output came back, so it may have been slow or stuck.
+Its cores waited 300 s for their host, which the small runs never did. So the cost of a key at that size is still unknown.
+
+`tools/keyed/measure.c` gave these means in µs, in one run on the loaded machine. C only wraps Rust, which was not timed by itself.
+
+| Keys in a call | Miss | Insert | Find | Keys | Count | Delete |
+| --- | --: | --: | --: | --: | --: | --: |
+| 1 | 114 | 1,268 | 231 | 102 | 123 | 778 |
+| 16,384 | 11,112 | 89,045 | 14,532 | 1,528 | 121 | 57,926 |
+
 ## Checks
+
+`crates/cli/tests/keyed/format-1` keeps a checkpoint with six tables, one for each way in which the hash treats a length. They
+have deleted keys, renamed heads and twelve split buckets.
 
 `crates/cli/tests/keyed/faults.rs` judges the history of eight workers. With the condition on a bucket's heading weakened
 to one that always holds, it fails at once: 50,629 keys were present of 40,000 possible.
