@@ -10,7 +10,7 @@ import farline
 import numpy as np
 
 RECORD = np.dtype([("number", "u2")])
-# The hash treats each of these lengths in its own way. The first table has enough keys for some buckets to split.
+# The hash treats each of these lengths in its own way. In the first table, some buckets split.
 KINDS = [("i2", 5_400), ("u8", 30), ("S12", 30), ("S32", 30), ("S200", 9), ("S300", 9)]
 
 with farline.LocalCluster(3) as cluster, farline.Client(cluster) as client:
