@@ -42,3 +42,10 @@ commits in turn, after one warm-up of each. These are all the timed runs, in mil
 
 The later median is 2.6% higher. That is no gain, since it lies inside the earlier commit's range, which is 8% wide.
 Between the two commits the benchmark also changed its source of random numbers, though not their distribution.
+
+## Named durations after the redo log
+
+3f631199 had 321, counted as `const NAME: Duration` in `crates/*/src`. The aim was fewer, and it was missed. The redo log, the stewards, going round slow machines and
+the pacing of copies brought more than the restore's choices gave up, and there were 385. All were then read for those that name one quantity for one reason.
+Only three sets did: the margin for stragglers, the pause before a disk is tried again, and the wait to give locks or a turn back. That leaves 380.
+Many others have equal values for different reasons, and were left apart. A search for public items that nothing names found two, which are deleted.

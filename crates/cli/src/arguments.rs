@@ -83,6 +83,8 @@ pub struct Tuning {
     /// How much a node reorders reads and holds back writes, as a network card might: mild, or harsh for tests
     #[arg(long, value_name = "LEVEL", default_value_t = Plan::default().disorder)]
     pub disorder: Disorder,
+    // Checkpoints let the records come back on other machines, or as they were before a mistake. Beside a redo log they are off,
+    // because that outlasts a power cut, and each costs disk and time (journal/scheduled-checkpoints.md). Give it for backups.
     /// How long after one checkpoint the next is taken unasked, such as 90s or 2h, or never [default: never, or 15m without a redo log]
     #[arg(long, value_name = "TIME", value_parser = parse_interval)]
     pub checkpoint_every: Option<Duration>,

@@ -23,7 +23,7 @@ pub struct Arguments {
     #[arg(long, value_parser = value_parser!(u8).range(NODES_MIN as i64..=16))]
     nodes: Option<u8>,
     // It tests the rules of a cluster that was founded so. It is off since such a cluster is not the default
-    // (journal/audit-under-e.md).
+    // (journal/audit-under-e.md). Give it, with eight nodes or more, if yours is founded so.
     /// Found that cluster to wait for all, as `farline up --wait-for-all` does
     #[arg(long)]
     wait_for_all: bool,

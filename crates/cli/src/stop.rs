@@ -14,7 +14,7 @@ pub struct Arguments {
     #[command(flatten)]
     saving: Saving,
     // It lets the records come back on other machines, or on fewer. It is off because it takes as long as any checkpoint,
-    // where the redo logs take a second (journal/stopping-with-a-log.md).
+    // where the redo logs take a second (journal/stopping-with-a-log.md). Give it before a move, or before the log is turned off.
     /// Take a checkpoint even if the redo logs have every update, in order to start again on other machines or without the log
     #[arg(long)]
     checkpoint: bool,

@@ -13,7 +13,8 @@ use crate::{progress, salvage};
 pub struct Arguments {
     #[command(flatten)]
     reporting: Reporting,
-    // It chooses what is done.
+    // It finds damage on the disks before a power cut does. It is unset because it replays whole logs, and needs their
+    // directories on this machine. Give it when a disk is in doubt (journal/redo-log.md).
     /// Replay the redo logs in these directories, and compare them with the cluster, or with each other if none is named
     #[arg(long, value_name = "DIRECTORY", num_args = 1..)]
     disks: Vec<PathBuf>,

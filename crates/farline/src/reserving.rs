@@ -5,8 +5,8 @@ use crate::{Client, RecordId, Result};
 use farline_protocol::model::lines::Lines;
 use std::time::Duration;
 
-/// The longest that a client which ends waits for its last locks to be freed.
-const PARTING_PATIENCE: Duration = Duration::from_millis(250);
+/// The longest that a client waits to give its locks or its turn back. Either ends by itself soon after.
+pub(crate) const PARTING_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Client {
     /// Says that an update of these records' plain fields is likely to follow a read. Their locks are then taken while that

@@ -1,5 +1,6 @@
 //! When a transaction that keeps losing queues for a *turn*, in which no other writer changes what it reads.
 
+use crate::reserving::PARTING_PATIENCE;
 use crate::{Client, Error, Handover, Outcome, Result, Update};
 use farline_protocol::Time;
 use farline_protocol::model::table::Place;
@@ -13,8 +14,6 @@ use std::time::Duration;
 const LOSSES_BEFORE_TURN: u32 = 2;
 /// One that loses even in its turn leaves the records to the others for so many times as long.
 const OTHERS_SHARE: u32 = 3;
-/// A turn that cannot be given back in this time ends by itself soon after.
-const LEAVING_PATIENCE: Duration = Duration::from_millis(250);
 
 /// A turn for which a transaction has waited so many times as long as it lasted has come after several others.
 const CROWDED_RATIO: u32 = 2;
@@ -102,7 +101,7 @@ impl Contest {
     /// Gives back a turn, or a place in the queue, that no commit has used.
     pub fn leave(&self, client: &mut Client) {
         if self.turn.is_some() {
-            let deadline = client.connection.deadline_of(LEAVING_PATIENCE, Duration::ZERO);
+            let deadline = client.connection.deadline_of(PARTING_PATIENCE, Duration::ZERO);
             _ = client.until(deadline).run_errand(Errand::LeaveTurn, None, &Update::new());
         }
     }

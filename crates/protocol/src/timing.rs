@@ -71,6 +71,9 @@ pub const WILL_DELAY: Duration = STOP_LINGER.saturating_mul(3);
 /// The longest that [`retry_interval`] grows to.
 pub const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(100);
 
+/// The least that the last few of many requests are waited for, after the others have been answered.
+pub const STRAGGLING_MARGIN: Duration = Duration::from_millis(1);
+
 /// The pause before asking again, after having `waited` so long. Under overload everybody waits, and if each went on
 /// asking at the `least` pause, that alone would keep the machines overloaded. It makes a wait an eighth longer at most.
 pub fn retry_interval(waited: Duration, least: Duration) -> Duration {
@@ -250,6 +253,8 @@ pub const RECEIPT_INTERVAL: Duration = Duration::from_millis(200);
 pub const FLOOR_LAG: Duration = Duration::from_secs(60);
 /// and rises so many times in that span.
 pub const FLOOR_STEPS: u32 = 12;
+/// P4: how long a node waits before it tries again to write, read, list or delete the log's files.
+pub const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// P4: `status` names a disk that is further behind.
 pub const DISK_LAG_MAX: Duration = Duration::from_secs(5);
 /// The leader of a recovery is taken to have gone when it has not called for so long, and so is its operator.

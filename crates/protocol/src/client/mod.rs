@@ -286,12 +286,6 @@ impl ClientEngine {
         self.forms = Some(forms);
     }
 
-    /// The same, for an update whose form is known.
-    #[inline]
-    pub fn update_filled(&mut self, token: Token, time: Range<Time>, update: Filled, guard: Option<Place>) {
-        self.submit(Errand::Update, token, time, update, guard);
-    }
-
     #[inline]
     fn submit(
         &mut self,

@@ -6,14 +6,14 @@ use crate::Time;
 use crate::map::Map;
 use crate::model::ids::MemberIndex;
 use crate::node::context::{RpcId, Shared, purpose};
+use crate::timing::STRAGGLING_MARGIN;
 use crate::wire::message::{self, CutMessage, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
 use std::time::Duration;
 
-/// When one member in so many has yet to answer, it waits half as long again, and this much more.
+/// When one member in so many has yet to answer, it waits half as long again, and a margin.
 const STRAGGLERS_ONE_IN: usize = 4;
-const STRAGGLING_MARGIN: Duration = Duration::from_millis(1);
 const WAIT_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]

@@ -15,14 +15,13 @@ use crate::model::receipt::Receipt;
 use crate::model::stock::Stock;
 use crate::model::table::Shape;
 use crate::thread_pool::ThreadPool;
+use crate::timing::DISK_RETRY_INTERVAL;
 use farline_verbs::Region;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The writer goes back to its own work when nobody has asked for so long.
 const ATTENTION: Duration = Duration::from_secs(3);
-/// Files that could not be read are tried again no sooner.
-const REREAD_PAUSE: Duration = Duration::from_secs(1);
 /// How much it reads before it looks for a new errand.
 const STEP_BYTES: u64 = 32 << 20;
 
@@ -90,7 +89,8 @@ impl Errands {
         }
         let may_reread = matches!(self.pending, Some(Errand::Look | Errand::Seal(_)));
         self.survey.take_if(|(survey, written, ended)| {
-            let is_doubted = survey.has_failed_to_read() && ended.is_some_and(|it| now >= it + REREAD_PAUSE);
+            let is_doubted =
+                survey.has_failed_to_read() && ended.is_some_and(|it| now >= it + DISK_RETRY_INTERVAL);
             may_reread && (*written != parcels || is_doubted)
         });
         let is_read = listed.and_then(|()| self.read(now, files, parcels));

@@ -15,6 +15,7 @@ use crate::Time;
 use crate::model::ids::CutNumber;
 use crate::model::reach::{Keep, Origin};
 use crate::model::receipt::DiskId;
+use crate::timing::DISK_RETRY_INTERVAL;
 use farline_verbs::rules::Rule;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -22,8 +23,6 @@ use std::time::Duration;
 
 /// Rereading rests so long after each frame's worth, which leaves most of the disk to the log.
 const REREAD_REST: Duration = Duration::from_millis(20);
-/// How long it waits before it tries again to list or to delete.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// An inspection is followed by so long a rest for each file. With few files, one therefore follows every sync.
 const INSPECTION_REST: Duration = Duration::from_micros(500);
 /// How often a writer that has nothing to write makes one.
@@ -130,7 +129,7 @@ impl Writer {
             _ if !self.queue.is_empty() => now,
             Ok(true) => now,
             Ok(false) => reread_at,
-            Err(_) => reread_at.min(now + RETRY_INTERVAL),
+            Err(_) => reread_at.min(now + DISK_RETRY_INTERVAL),
         }
     }
 

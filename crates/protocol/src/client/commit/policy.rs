@@ -17,8 +17,6 @@ pub const WAITING_PER_LOCKING_MAX: usize = 4;
 /// A wave's requests straggle when no more than one in so many is unanswered, or after so many usual trips.
 pub const STRAGGLERS_ONE_IN: usize = 4;
 pub const USUAL_TRIPS_AWAITED: u32 = 2;
-/// They are waited for this much longer. Where machines are calm, a wave's updates then stay together.
-pub const STRAGGLING_MARGIN: Duration = Duration::from_millis(1);
 /// The most waves with a request that is awaited, and with one that is unanswered.
 pub const WAVES_MAX: usize = 64;
 pub const LATE_WAVES_MAX: usize = 1024;

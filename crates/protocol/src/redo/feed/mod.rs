@@ -17,7 +17,7 @@ use crate::map::{Loss, Map};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, ShardId};
 use crate::model::reach::{CATALOG, Keep, Origin, Reach};
 use crate::model::receipt::Receipt;
-use crate::timing::DISK_LAG_MAX;
+use crate::timing::{DISK_LAG_MAX, DISK_RETRY_INTERVAL};
 use crate::wire::log::{Chunk, Cursor};
 use progress::Progress;
 use std::collections::BTreeMap;
@@ -26,8 +26,6 @@ use std::time::Duration;
 
 /// P2: how often the queue goes to the disk, and is synced.
 const SYNC_INTERVAL: Duration = Duration::from_millis(100);
-/// P4: how long the node waits before it tries again with new files.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The end of a shard's chains.
 #[derive(Clone, Copy, Debug)]
@@ -329,7 +327,7 @@ impl Feed {
     /// Whether chains may begin: not just after a setback, and not behind what had piled up by then.
     fn may_begin(&self) -> bool {
         self.setback.as_ref().is_none_or(|&(at, _)| {
-            self.now >= at + RETRY_INTERVAL && self.queue.waiting_since().is_none_or(|since| since > at)
+            self.now >= at + DISK_RETRY_INTERVAL && self.queue.waiting_since().is_none_or(|since| since > at)
         })
     }
 }

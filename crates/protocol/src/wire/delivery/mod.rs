@@ -13,16 +13,14 @@ pub use courier::{Courier, Parcel};
 use crate::Time;
 use crate::map::{COPIES, PARTNERS};
 use crate::model::ids::{BatchNumber, MemberIndex};
-use crate::timing::RETRY_INTERVAL_MAX;
+use crate::timing::{RETRY_INTERVAL_MAX, STRAGGLING_MARGIN};
 use crate::wire::inbox::{Posts, Session};
 use farline_verbs::WorkRequest;
 use farline_verbs::rules::Rule;
-use std::time::Duration;
 
-/// The posts that are left straggle once they are no more than one in so many.
+/// The posts that are left straggle once they are no more than one in so many. They are copied when they have taken twice
+/// as long as the others, or a margin longer if that is more. A copy goes to five machines.
 const STRAGGLERS_ONE_IN: usize = 3;
-/// They are copied when they have taken twice as long as the others, and at least this much longer. A copy goes to five machines.
-const STRAGGLING_MARGIN: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {

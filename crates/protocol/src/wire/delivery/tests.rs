@@ -10,6 +10,7 @@ use crate::wire::layout;
 use farline_verbs::outbox::{self, Action};
 use farline_verbs::{Key, Outbox, Region, Tag};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 const MEMBERS: u16 = 16;
 const WRITER: Session = Session { writer_id: WriterId(0), incarnation: Incarnation(1) };

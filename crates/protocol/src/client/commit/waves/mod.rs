@@ -10,9 +10,7 @@ mod wave;
 pub use floors::Floors;
 
 use super::holds::Holds;
-use super::policy::{
-    LATE_RATIO, LATE_WAVES_MAX, STRAGGLERS_ONE_IN, STRAGGLING_MARGIN, USUAL_TRIPS_AWAITED, WAVES_MAX,
-};
+use super::policy::{LATE_RATIO, LATE_WAVES_MAX, STRAGGLERS_ONE_IN, USUAL_TRIPS_AWAITED, WAVES_MAX};
 use super::releases::Releases;
 use super::request::Sender;
 use super::usual::Usual;
@@ -22,6 +20,7 @@ use crate::client::context::{Shared, purpose};
 use crate::map::COPIES;
 use crate::model::ids::{CutNumber, WaveNumber};
 use crate::model::slot::Lock;
+use crate::timing::STRAGGLING_MARGIN;
 use farline_verbs::rules::Rule;
 use lockers::Lockers;
 use wave::Wave;
