@@ -78,7 +78,7 @@ for 1.05 s is replaced as `behind`, and is dropped from the map just as it wakes
 
 ## Crashes before the acknowledgement
 
-Issue 61 asks that no two *further* crashes could lose a record. A holder may have crashed before the acknowledgement in two ways.
+The goal was that no two *further* crashes could lose a record. A holder may have crashed before the acknowledgement in two ways.
 
 - **After it confirmed its part.** No store can allow for that. The acknowledgement may already be on its way, so the crash cannot stop it, and two more make three crashes of three copies. More copies only move the number.
 - **Before the update was sent,** and before a map has opened without it. The change and its cut must be on three other machines even then, since the dead node's memory has neither. What is on only two is the record's *earlier* state,
@@ -107,12 +107,12 @@ might land late on a place that has been used again, and cost one copy. It did n
 
 ## New seeds on the new core
 
-Issue 61 asks for 50,000 seeds with eight members or more on the final core. **These are far fewer, and none is of the last build.** They are from the ranges that go round, and from the older ranges with `--go-round`. None gave a wrong answer or too few copies.
+The goal was 50,000 seeds with eight members or more on the final core. **These are far fewer, and none is of the last build.** They are from the ranges that go round, and from the older ranges with `--go-round`. None gave a wrong answer or too few copies.
 
 | Build | Seeds | With stewards | Failures |
 | --- | --: | --: | --- |
 | `f4fb3a5a` | 2,200 | 0 | Three [waits after an overload](known-issues-again.md#with-design-e), among the only 100 seeds of that range that were run. |
-| `b26e2f8c`, and that change on an earlier trunk | 1,400 | 600 | |
+| `b26e2f8c`, and that change on an earlier commit | 1,400 | 600 | |
 | `b221ee08` | 3,300 | 1,300 | |
 | `f5d16901` | 1,200 | 600 | |
 | `c0fb4436` | 1,000 | 400 | Seed 20000108998, which is open. |

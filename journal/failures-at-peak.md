@@ -1,6 +1,6 @@
 # Failures at peak traffic
 
-Issue 63 asks four things of 64 machines at the customer's rate. While a member is frozen, or the sequencer and another are destroyed, nobody else waits for over 2 s. The rate is back to 80% within 5 s.
+There were four goals for 64 machines at the customer's rate. While a member is frozen, or the sequencer and another are destroyed, nobody else waits for over 2 s. The rate is back to 80% within 5 s.
 Two billion records have three copies within a minute. And a member that trails costs at most 15%. [The first look](going-round-on-64-machines.md#failures-at-peak) had waits of up to 2.1 s, and a later load of 2 billion records saw 24 changes of map.
 
 Figures that were taken while `59e06fec` and `227f0d8e` were written have been lost. Those below were taken afterwards, so the changes of those two commits have not been timed one by one.
@@ -18,7 +18,7 @@ One of seven nodes that trailed took a third of the rate, and one of 16 a quarte
 
 Rule C8 is unchanged. To fetch images after the cut would take them off the commit's path, but an acknowledged update would then be whole on only two machines.
 
-`scripts/trailing` freezes three members in turn for 4 s, and compares the last 2 s with the calm before. These are release builds in turn on 32 quiet cores, with 4 million records and 8 workers. "After" is `b26e2f8c` on an earlier trunk, so it has the new engine too.
+`scripts/trailing` freezes three members in turn for 4 s, and compares the last 2 s with the calm before. These are release builds in turn on 32 quiet cores, with 4 million records and 8 workers. "After" is `b26e2f8c` on an earlier commit, so it has the new engine too.
 
 | Nodes | | Calm, M moves/s | Share kept | Longest wait, ms |
 | --: | --- | --- | --- | --- |
