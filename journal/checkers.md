@@ -113,3 +113,17 @@ could last long after the replica had caught up. Now it also ends for each node 
 
 All 4,000 pass the present rule, so the looser one had hidden nothing in them. Three faults were planted: no follower asks a spare for the log, a replica that has been made to serve does not,
 and such a replica asks only the present holders. Of 120 seeds, 26, 9 and 3 failed, and as many under each of the three rules.
+
+## One rig for Python
+
+Four Python rigs each made network namespaces in their own way: the audit's, that of `ferry-beside-workers.py`, `hosts_lab.py` and `start_lab.py`, which the walk uses too.
+All now take their hosts, their switch and their packet filters from `checks/lab/namespaces.py`. The judges, the loads and the limits are as they were.
+
+| Option | What became of it |
+|---|---|
+| One kind of host, which a process holds | Not tried. `ip netns exec` hides the control groups, by which a node sizes itself, so the audit's nodes would have changed. There are two kinds. |
+| The Rust rig, `checks/lab/src/hosts.rs`, for all | Not tried. It routes packets of 9,000 bytes, where the others bridge those of 1,500. Either change would alter fault tests. So the witness and the newcomer keep it. |
+| One class for a cluster too | Not tried. Each starts its nodes with options of its own, and those are part of its tests' workload. |
+
+Two things differ. A rule for `nft` that fails now fails the rig, where a shell's `wait` had hidden that. And `ferry-beside-workers.py` has mounts and processes of its own.
+`checks/known/etcd_lab.py` is deleted, with 477 lines, since its last script had gone.

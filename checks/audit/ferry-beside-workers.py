@@ -5,11 +5,11 @@ eight workers. A client that reaches all three must be served within 5 s, or the
 """
 import base64, ctypes, json, os, shutil, signal, subprocess, sys, tempfile, threading, time, traceback, urllib.request
 sys.dont_write_bytecode = True
-from lab import opened_in
-if not os.environ.get("IN_NAMESPACE"):  # Needs root, etcd, nft and the Python package. Each machine is a network namespace.
-    os.environ["IN_NAMESPACE"] = "1"
-    if subprocess.run(["unshare", "-n", "true"]).returncode: sys.exit(2)
-    os.execvp("unshare", ["unshare", "-n", sys.executable, *sys.argv])
+sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "../lab"))
+import namespaces
+from etcd_by_hand import opened_in
+namespaces.enter()  # It also needs etcd, nft and the Python package.
+switch = namespaces.Switch()
 FARLINE, CONTROL = os.path.abspath(os.environ.get("FARLINE", "target/release/farline")), "--control" in sys.argv
 D, T0, nodes, children, hosts = tempfile.mkdtemp(prefix="farline-", dir="/dev/shm"), time.monotonic(), {}, [], {}
 os.environ.update(HOME=D, FARLINE_CLUSTER="etcd://10.0.0.1:21379/lab", NO_COLOR="1", OPENBLAS_NUM_THREADS="1")
@@ -17,8 +17,7 @@ now = lambda: time.monotonic() - T0
 ip = lambda m: f"10.0.0.{10 + m}"
 address = lambda node: f"{ip(node[0])}:{21000 + node[1]}"  # A node is (machine, number on it).
 def say(text): print(f"[{now():6.2f}] {text}", flush=True)
-def on(m): return ["nsenter", "-t", str(hosts[m].pid), "-n", "-u"]
-def sh(command, m=None): subprocess.run((on(m) if m is not None else []) + ["sh", "-ec", command], check=True)
+def on(m): return hosts[m].launcher
 def spawn(*arguments, log):
     file = open(f"{D}/{log}.log", "a")
     children.append(subprocess.Popen(list(map(str, arguments)), stdout=file, stderr=file, cwd=D, start_new_session=True))
@@ -39,10 +38,8 @@ def wait(what, test, seconds=30):
     return found
 def machine(m):
     if m in hosts: return
-    hosts[m] = host = spawn("unshare", "-n", "-u", "sleep", "9999", log="hosts")
-    wait("a namespace", lambda: open(f"/proc/{host.pid}/comm").read() == "sleep\n")
-    sh(f"ip link add v{m} type veth peer name eth0 netns {host.pid}; ip link set v{m} master sw0 up")
-    sh(f"hostname m{m}; ip link set lo up; ip addr add {ip(m)}/24 dev eth0; ip link set eth0 up", m); firewall(m)
+    hosts[m] = namespaces.HeldHost(f"m{m}")
+    switch.plug(f"v{m}", hosts[m], ip(m)); firewall(m)
 def firewall(m, incoming=(), outgoing=()):
     chains = "".join(f"chain {hook} {{ type filter hook {hook} priority 0; {way} lo accept; {''.join(r + ';' for r in rules)} }}\n" for hook, way, rules in [("input", "iif", incoming), ("output", "oif", outgoing)])
     subprocess.run(on(m) + ["nft", "-f", "-"], input=f"flush ruleset\ntable ip f {{\n{chains}}}\n", text=True, check=True)
@@ -52,7 +49,7 @@ def start(node, count, *options):
 def enter(m):
     """Moves this thread, and those that it starts, to a machine."""
     for kind in "net", "uts":
-        with open(f"/proc/{hosts[m].pid}/ns/{kind}") as it: assert ctypes.CDLL(None).setns(it.fileno(), 0) == 0
+        with open(f"/proc/{hosts[m].init}/ns/{kind}") as it: assert ctypes.CDLL(None).setns(it.fileno(), 0) == 0
 class Map:
     def __init__(self, it):
         members = [(int(m["address"].split(":")[0].split(".")[3]) - 10, int(m["address"].split(":")[1]) - 21000) for m in it["members"]]
@@ -76,7 +73,7 @@ def main(story):
     status = 2
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
-        sh("ip link set lo up; ip link add name sw0 type bridge; ip addr add 10.0.0.1/24 dev sw0; ip link set dev sw0 address 02:00:00:00:00:01 up"); must("secret")
+        switch.hub.ip("link set lan address 02:00:00:00:00:01"); switch.hub.take_address("10.0.0.1", "lan"); must("secret")
         spawn("etcd", "--data-dir", D + "/etcd", "--listen-client-urls", "http://10.0.0.1:21379", "--advertise-client-urls", "http://10.0.0.1:21379", log="etcd")
         has_bug, verdict = story()
         print("BUG:" if has_bug else "OK:", verdict); status = int(has_bug)

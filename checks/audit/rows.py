@@ -6,11 +6,14 @@
 
 Exit status: 0 if every promise that was checked held, 1 if one was broken, 2 if a check could not run."""
 import os, sys
-
-if os.getpid() != 1:  # Namespaces of its own keep its ports and mounts apart, and leave no process behind.
-    os.execvp("unshare", ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", sys.executable, "-B", *sys.argv])
-import contextlib, json, operator, random, re, shutil, signal, socket, struct, subprocess as sp, tempfile, threading, traceback, urllib.request
 from pathlib import Path
+
+sys.dont_write_bytecode = True
+sys.path.append(str(Path(__file__).resolve().parents[1] / "lab"))
+import namespaces
+
+namespaces.enter()
+import contextlib, json, operator, random, re, shutil, signal, socket, struct, subprocess as sp, tempfile, threading, traceback, urllib.request
 from time import monotonic as now, sleep
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -668,12 +671,12 @@ def restore_refusals():
 def whose_checkpoints():
     names = lambda: {path.name for path in Path(lab.folder).glob("data-*/checkpoint-*")}
     with cluster(5) as (lab, _, _):
-        lab.must("checkpoint")
+        lab.must("checkpoint", "--keep", 1)
         first = names()
-        power_cut(lab, range(5)), lab.must("restore", last_in(lab.folder)), lab.must("update", "t", "0.b=1"), lab.must("checkpoint")
+        power_cut(lab, range(5)), lab.must("restore", last_in(lab.folder)), lab.must("update", "t", "0.b=1"), lab.must("checkpoint", "--keep", 1)
         expect(len(second := names()) == 1 and second != first, "the checkpoint that was restored was not replaced:", second)
         [victim.wait() for victim in lab.kill(*lab.nodes)], shutil.rmtree(f"{lab.cluster}/register"), [lab.start(number) for number in range(5)]
-        lab.must("table", "create", "other", "--records", 1, "a:u8"), lab.must("checkpoint"), lab.must("checkpoint")
+        lab.must("table", "create", "other", "--records", 1, "a:u8"), lab.must("checkpoint", "--keep", 1), lab.must("checkpoint", "--keep", 1)
         expect(len(names()) == 2 and second < names(), "a cluster that was started afresh left these:", names())
         lab.must("restore", "--force", "--checkpoint", min(second).removeprefix("checkpoint-")), expect(first_b(lab) == 1, "the restored record is wrong")
     return "a checkpoint replaced the one that its cluster was restored from, and those of a cluster that was started afresh kept the earlier cluster's"
@@ -687,7 +690,7 @@ def forced_restore():
 
     def checkpoint(mark):
         before = names()
-        lab.must("update", "t", f"0.b={mark}"), lab.must("checkpoint")
+        lab.must("update", "t", f"0.b={mark}"), lab.must("checkpoint", "--keep", 1)
         return min(names() - before)
     with cluster(5) as (lab, _, _):
         first = checkpoint(1)

@@ -16,9 +16,11 @@ from pathlib import Path
 from queue import SimpleQueue
 import attack, examined, job, scenarios
 from build import HERE
+sys.path.append(str(HERE.parent / "lab"))
+import namespaces
 
 REVIEW = os.environ.get("AUDIT_REVIEW")
-APART = "unshare --net --mount --pid --fork --mount-proc --kill-child sh -c 'ip link set lo up; {}; exit $?'"
+APART = " ".join(namespaces.APART) + " sh -c 'ip link set lo up; {}; exit $?'"
 STORIES = "cargo test --locked -p farline-protocol --all-features --test stories"
 # The rows that each known bug breaks, by words of its heading. Its tests are those of checks/known/README.md, but for the scenarios and the simulator's.
 KNOWN = {"third crash": "B7 W9", "as it publishes": "D42 D94", "every cut": "D42", "both partners": "B7 W5", "no node has room": "B7 D1 W7", "Later snapshots": "D63",

@@ -26,10 +26,8 @@ class Lab(hosts_lab.Lab):
             device = self.devices[ip] = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
             fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"eth0", FLAGS))
             fcntl.ioctl(device, TUNSETOFFLOAD, OFFLOADS)
-            hosts_lab.sh(
-                f"ip netns add {host}; ip link set eth0 netns {host}; ip netns exec {host} sh -ec "
-                f"'ip addr add {ip}/24 dev eth0; ip link set eth0 txqueuelen 5000 up; ip link set lo up'"
-            )
+            hosts_lab.sh(f"ip link set eth0 txqueuelen 5000 netns {host}")
+            self.spaces[host].take_address(ip)
         threading.Thread(target=self.carry, daemon=True).start()
 
     def shape(self, these, those, ms=0, mbit=0):

@@ -11,7 +11,7 @@ from start_lab import CONTROL, at_once, cluster, main, wait_until
 
 def calls(machines):
     """How many connections they have opened."""
-    rows = [Path(f"/proc/{it.init}/net/snmp").read_text().split("Tcp: ")[2] for it in machines]
+    rows = [Path(f"/proc/{it.host.init}/net/snmp").read_text().split("Tcp: ")[2] for it in machines]
     return sum(int(row.split()[4]) for row in rows)
 
 

@@ -2,8 +2,6 @@
 
 All of it lives inside namespaces that end with the script."""
 
-import base64
-import gzip
 import itertools
 import json
 import os
@@ -18,16 +16,11 @@ from pathlib import Path
 
 from lab import FARLINE, PYTHON, say
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "lab"))
+import namespaces
+from etcd_by_hand import member_command, opened_in
+
 now, sleep = time.monotonic_ns, time.sleep
-
-
-def enter_namespaces():
-    if os.getpid() != 1:
-        if os.geteuid():
-            print("the rig failed: it needs root"), sys.exit(2)
-        unshare = "unshare --net --mount --pid --fork --kill-child --mount-proc"
-        os.execvp("unshare", [*unshare.split(), sys.executable, *sys.argv])
-    sh("mount -t tmpfs none /run; mount -t tmpfs none /dev/shm; ip link set lo up")
 
 
 def sh(command, **options):
@@ -75,17 +68,7 @@ class Lab:
         shm = f"mkdir -p /run/shm-{host}; mount --bind /run/shm-{host} /dev/shm"
         with open(self.dir / f"{log}.log", "a") as out:
             process = sp.Popen(
-                [
-                    "ip",
-                    "netns",
-                    "exec",
-                    host,
-                    "unshare",
-                    "--uts",
-                    "sh",
-                    "-c",
-                    f"hostname {self.machine.get(host, host)}; {shm}; exec {command}",
-                ],
+                self.spaces[host].called(self.machine.get(host, host), f"{shm}; exec {command}"),
                 env=self.env,
                 cwd=self.dir,
                 **{"stdout": out, "stderr": out, "stdin": sp.DEVNULL, **options},
@@ -107,17 +90,8 @@ class Lab:
         return process.returncode, text
 
     def start_etcd(self, host):
-        def url(it, port):
-            return f"http://{self.ip[it]}:{port}"
-
-        self.etcd[host] = self.spawn(
-            host,
-            f"etcd-{host}",
-            f"env GOMAXPROCS=2 etcd --name {host} --data-dir /run/etcd-{host} --pre-vote "
-            f"--listen-client-urls {url(host, 2379)} --advertise-client-urls {url(host, 2379)} "
-            f"--listen-peer-urls {url(host, 2380)} --initial-advertise-peer-urls {url(host, 2380)} "
-            f"--initial-cluster {','.join(f'{it}={url(it, 2380)}' for it in self.etcd_hosts)}",
-        )
+        command = member_command(host, {it: self.ip[it] for it in self.etcd_hosts}, "/run")
+        self.etcd[host] = self.spawn(host, f"etcd-{host}", f"env GOMAXPROCS=2 {command}")
 
     def start(self, *hosts):
         say(f"start {' '.join(hosts)}")
@@ -131,15 +105,12 @@ class Lab:
             )
 
     def lay_network(self):
-        sh("ip link add lan up type bridge")
+        switch = namespaces.Switch()
         for host, ip in self.ip.items():
-            sh(
-                f"ip netns add {host}; ip link add {host}v master lan up type veth peer eth0 netns {host}; "
-                f"ip netns exec {host} sh -ec "
-                f"'ip addr add {ip}/24 dev eth0; ip link set eth0 up; ip link set lo up'"
-            )
+            switch.plug(f"{host}v", self.spaces[host], ip)
 
     def boot(self):
+        self.spaces = {host: namespaces.NamedHost(host) for host in self.ip}
         self.lay_network()
         [self.start_etcd(host) for host in self.etcd_hosts]
         self.call("secret"), self.start(*self.members)
@@ -152,10 +123,7 @@ class Lab:
             found = self.etcdctl(self.etcd_hosts, "--command-timeout 1s get /farline/lab/map -w json")
         except sp.CalledProcessError:
             return []
-        value = base64.b64decode(json.loads(found)["kvs"][0]["value"])
-        stored = json.loads(gzip.decompress(value) if value[:2] == b"\x1f\x8b" else value)["configuration"][
-            "opened"
-        ]["map"]
+        stored = opened_in(json.loads(found))["map"]
         return [
             self.host_at[stored["members"][it]["address"]]
             for it in stored["shards"][stored["witness_shard"]]["holders"]
@@ -163,7 +131,8 @@ class Lab:
 
     def etcdctl(self, hosts, words):
         endpoints = ",".join(f"{self.ip[it]}:2379" for it in hosts)
-        return sh(f"nsenter --net=/run/netns/op etcdctl --endpoints {endpoints} {words}", env=self.env)
+        there = " ".join(self.spaces["op"].launcher)
+        return sh(f"{there} etcdctl --endpoints {endpoints} {words}", env=self.env)
 
     def let_lead_etcd(self, host):
         status = json.loads(self.etcdctl([host], "endpoint status -w json"))[0]["Status"]
@@ -223,12 +192,7 @@ class Lab:
         ]
 
         def each(rule):
-            return sh(
-                "".join(
-                    f"nsenter --net=/run/netns/{host} nft '{rule(sources)}' &\n" for host, sources in rules
-                )
-                + "wait"
-            )
+            namespaces.filter_packets((self.spaces[host], rule(sources)) for host, sources in rules)
 
         each(
             lambda sources: (
@@ -362,7 +326,8 @@ def shell(lab, host, timeout=30):
 
 def run(scenario, count, kind=Lab, **settings):
     """Runs a scenario, which returns whether the bug showed and what it saw, on a new cluster, and exits."""
-    enter_namespaces()
+    namespaces.enter()
+    sh("mount -t tmpfs none /run; mount -t tmpfs none /dev/shm; ip link set lo up")
     with tempfile.TemporaryDirectory() as folder:
         lab = kind(folder, count, **settings)
         try:

@@ -5,7 +5,6 @@ A script runs itself again inside new namespaces, so nothing outside them is tou
 it. It needs `unshare`, `nsenter`, `ip` and `etcd`, and either root or user namespaces.
 """
 
-import contextlib
 import json
 import os
 import shutil
@@ -18,13 +17,13 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "lab"))
+import namespaces
+
 FARLINE = os.path.abspath(shutil.which(os.environ.get("FARLINE", "target/release/farline")) or "farline")
 CONTROL = "--control" in sys.argv
 SMALL = "--memory 128MiB --history 8MiB --log 16MiB --agent-threads 1"
 UNLOGGED = f"{SMALL} --redo off"
-INIT = (
-    "import signal, time; signal.signal(signal.SIGCHLD, signal.SIG_IGN); print(flush=True); time.sleep(3000)"
-)
 
 
 class RigError(Exception):
@@ -41,16 +40,7 @@ def main(scene):
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
         with tempfile.TemporaryDirectory(prefix="farline-lab-") as folder:
             user = [] if os.geteuid() == 0 else ["--map-root-user"]
-            command = [
-                "unshare",
-                *user,
-                "--net",
-                "--mount",
-                "--pid",
-                "--fork",
-                "--mount-proc",
-                "--kill-child",
-            ]
+            command = [*namespaces.APART, *user]
             verdict = Path(folder, "verdict")
             subprocess.run(
                 [*command, sys.executable, "-B", "-u", *sys.argv], env={**os.environ, "LAB_FOLDER": folder}
@@ -59,7 +49,8 @@ def main(scene):
                 print("the rig failed: it could not make its namespaces")
             sys.exit(int(verdict.read_text()) if verdict.exists() else 2)
     try:
-        sh("ip link set lo up && ip link add switch type bridge && ip link set switch up")
+        sh("ip link set lo up")
+        Machine.switch = namespaces.Switch()
         shows, words = scene()
         status = int(shows)
     except Exception as error:
@@ -103,29 +94,15 @@ class Machine:
         self.home.mkdir(parents=True, exist_ok=True)
         self.data.parent.mkdir(parents=True, exist_ok=True)
         self.boots += 1
-        spaces = ["unshare", "--net", "--uts", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
-        self.holder = subprocess.Popen(
-            [*spaces, sys.executable, "-S", "-c", INIT], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
-        )
-        self.holder.stdout.readline()
-        self.init = next(pid for pid, parent in parents() if parent == self.holder.pid)
+        self.host = namespaces.HeldHost(f"m{self.number}", is_apart=True)
         self.link = f"m{self.number}b{self.boots}"
-        sh(
-            f"ip link add {self.link} type veth peer name uplink address 02:00:00:00:00:{self.number:02x} "
-            f"netns {self.init}"
-            f" && ip link set {self.link} master switch up"
-        )
-        self.must(
-            f"ip link set lo up && ip addr add {self.address}/24 dev uplink && ip link set uplink up"
-            f" && hostname m{self.number} && mount -t tmpfs none /dev/shm",
-            quiet=True,
-        )
+        self.switch.plug(self.link, self.host, self.address, "uplink", f"02:00:00:00:00:{self.number:02x}")
+        self.must("mount -t tmpfs none /dev/shm", quiet=True)
 
     def power_off(self):
         """It falls silent first, so that nobody is told."""
         self.cut_off()
-        os.kill(self.init, signal.SIGKILL)
-        self.holder.wait()
+        self.host.end()
 
     def cut_off(self):
         sh(f"ip link set {self.link} down")
@@ -133,20 +110,8 @@ class Machine:
     def spawn(self, line):
         environment = {"HOME": str(self.home), "PATH": os.environ["PATH"], "FARLINE": FARLINE}
         script = f'farline() {{ "$FARLINE" "$@"; }}; cd; {line}'
-        command = [
-            "nsenter",
-            "--target",
-            str(self.init),
-            "--net",
-            "--uts",
-            "--mount",
-            "--pid",
-            "sh",
-            "-c",
-            script,
-        ]
         return subprocess.Popen(
-            command,
+            [*self.host.launcher, "sh", "-c", script],
             env=environment,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
@@ -208,33 +173,6 @@ class Machine:
             and not status["rebuilding"]
             and [it["state"] for it in status["nodes"]] == ["active"] * nodes
         )
-
-    def processes(self, word=""):
-        """Those whose command line has this word."""
-        network, found = os.readlink(f"/proc/{self.init}/ns/net"), []
-        for pid, _ in parents():
-            try:
-                words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-                if (
-                    os.readlink(f"/proc/{pid}/ns/net") == network
-                    and word in words
-                    and pid not in (self.init, self.holder.pid)
-                ):
-                    found.append(pid)
-            except OSError:
-                pass
-        return found
-
-    def log(self, program, lines=5):
-        path = self.data / f"start/{program}.log"
-        text = path.read_text().splitlines()[-lines:] if path.exists() else []
-        return "\n".join(f"  m{self.number} {program}.log: {it[:330]}" for it in text)
-
-
-def parents():
-    for path in Path("/proc").glob("[0-9]*/stat"):
-        with contextlib.suppress(OSError):
-            yield int(path.parent.name), int(path.read_text().rsplit(")", 1)[1].split()[1])
 
 
 def cluster(numbers, label=42, records=1000, home=None):

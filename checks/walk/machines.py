@@ -72,10 +72,10 @@ class Machine:
         self._host.must(line, quiet=True)
 
     def runs(self, word: str) -> bool:
-        return self.is_on and bool(self._host.processes(word))
+        return self.is_on and bool(self._host.host.processes(word))
 
     def signal(self, word: str, number: int) -> None:
-        for pid in self._host.processes(word):
+        for pid in self._host.host.processes(word):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
 
