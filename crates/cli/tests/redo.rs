@@ -87,7 +87,7 @@ impl Logged {
 fn cut_power(sandbox: &Sandbox) {
     let pids = sandbox.processes();
     [Signal::STOP, Signal::KILL].into_iter().for_each(|it| pids.iter().for_each(|&pid| signal(pid, it)));
-    wait_until("they have ended", || sandbox.processes().is_empty());
+    sandbox.await_end_of(&pids);
 }
 
 fn records(verification: &Value) -> u64 {

@@ -154,15 +154,7 @@ impl Lab {
     pub fn cut_power(&self) {
         let pids = self.sandbox.processes();
         pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
-        // Its threads outlast its environment, by which the sandbox finds it.
-        let has_threads =
-            |pid| fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|tasks| tasks.count() > 1);
-        // So does the last of them, for as long as it takes to free the memory.
-        let is_ending =
-            |pid| fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|it| !it.contains("State:\tZ"));
-        wait_until("every node has ended", || {
-            !pids.iter().any(|pid| has_threads(pid) || is_ending(pid)) && self.sandbox.processes().is_empty()
-        });
+        self.sandbox.await_end_of(&pids);
         let disks = fs::read_dir(self.sandbox.path("lab/data")).into_iter().flatten().flatten();
         disks.for_each(|disk| _ = fs::remove_dir_all(disk.path().join("redo")));
     }

@@ -273,6 +273,19 @@ impl Sandbox {
         .collect()
     }
 
+    /// Waits until all its processes, which were these, have gone.
+    pub fn await_end_of(&self, pids: &[u32]) {
+        // Its threads outlast its environment, by which the sandbox finds it.
+        let has_threads =
+            |pid| fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|tasks| tasks.count() > 1);
+        // So does the last of them, for as long as it takes to free the memory.
+        let is_ending =
+            |pid| fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|it| !it.contains("State:\tZ"));
+        wait_until("every node has ended", || {
+            !pids.iter().any(|pid| has_threads(pid) || is_ending(pid)) && self.processes().is_empty()
+        });
+    }
+
     /// What is directly inside it.
     pub fn files(&self) -> Vec<PathBuf> {
         fs::read_dir(self.folder.path()).unwrap().map(|entry| entry.unwrap().path()).collect()
