@@ -119,3 +119,7 @@ have deleted keys, renamed heads and twelve split buckets.
 
 `crates/cli/tests/keyed/faults.rs` judges the history of eight workers. With the condition on a bucket's heading weakened
 to one that always holds, it fails at once: 50,629 keys were present of 40,000 possible.
+
+## A run's communities
+
+`louvain --into` loads a run's `--out` into a field of a keyed table. It only saves the user a `load`, so no gain was measured.

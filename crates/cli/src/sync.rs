@@ -18,7 +18,7 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
     // It has no gain to measure. It is unset because nothing is known to be saved until the wait ends. Give it in a script
-    // that must not hang on a stuck disk (journal/redo-log.md).
+    // that must not hang on a stuck disk (journal/stopping-with-a-log.md).
     /// Give up after so long, such as 30s [default: wait for as long as it takes]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
