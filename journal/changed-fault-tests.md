@@ -1,7 +1,7 @@
 # Are the fault tests as strict as they were?
 
 Between 66a5396a and b26e2f8c the engine, the locks, the cuts and the redo log all changed, and some tests changed with them.
-Issue 61 asks that every earlier fault test keeps its checks under the rules of small clusters and of `--wait-for-all`. So every
+The goal was that every earlier fault test keeps its checks under the rules of small clusters and of `--wait-for-all`. So every
 changed or deleted line of a test, audit, model or kept script up to f4fb3a5a was read by somebody who had written none of it.
 The later ones had a quicker look. No test was newly ignored, and the 2 s and the 5 s are as they were.
 
