@@ -113,3 +113,8 @@ A first stop must still be acted on within 1.5 s, and the member be back within 
 `a_crowd_keeps_a_member_whose_every_trip_is_slow…` now keeps it for 4.7 s, for 1.7, and must have set it aside after 6.2 s, for 4.7. The earlier limit was for the sake of failovers, so a new story requires those within 5 s beside such a member, in twelve cases.
 
 `a_member_that_stops_together_with_the_holder_of_a_lock…` had been deleted with its rule of 650 ms. It is back with the same steps, for the rule of one second. The update must wait for 950 ms, and be done within 300 more, where it had 600 and 300.
+
+## The audit's rig, and two of its rows
+
+The audit, the walk and the known bugs' scripts now share [one rig](checkers.md#one-rig-for-python), with the same checks, limits and loads.
+`whose_checkpoints` and `forced_restore` in `checks/audit/rows.py` counted on one checkpoint being kept, though the default is two. They now give `--keep 1`, and expect what they did.
