@@ -609,6 +609,9 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 404: one hung disk failed a stop, and stuck logs held a restore up in silence](bugs/bug-404-hung-disk-fails-a-stop.md)
 - [Bug 405: a node could void the note of its own last map](bugs/bug-405-note-voided-by-its-own-map.md)
 - [Bug 406: a restore that was not forced deleted the logs of nodes that had just started](bugs/bug-406-early-restore-deletes-the-logs.md)
+- [Bug 407: a checkpoint whose last change was to a table did not count as later than the logs](bugs/bug-407-table-changes-pass-for-none.md)
+- [Bug 408: a restore that was not forced gave up logs which the nodes had been started without](bugs/bug-408-restore-gives-up-unused-logs.md)
+- [Bug 409: a stop gave the logs up for a checkpoint with two copies](bugs/bug-409-short-stop-gives-up-the-logs.md)
 - [Bug 369: a resumed run finished its old graph if a share was behind a link](bugs/bug-369-resumed-run-finishes-an-old-graph.md)
 - [Bug 370: `louvain` cut small components up](bugs/bug-370-small-components-are-cut-up.md)
 - [A slow transaction never committed beside a busy writer](bugs/bug-381-slow-transaction-starves.md)

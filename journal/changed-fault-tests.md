@@ -68,6 +68,7 @@ These follow [the deletions](one-way-to-come-back.md). Paths are in `crates/cli/
 | `a_restore_keeps_the_old_number_of_shards_if_more_would_not_fit` | It waits by `--nodes 5` in place of a roll call. |
 | The known issue of a restore after an upgrade | It could not run beside logs, and now turns them off. |
 | The power cut of `crates/cli/tests/redo.rs` | It returned while nodes were still freeing their memory, which failed one test in 4 of 42 runs. It now waits as the rig of checkpoints does. |
+| Two of `giving_up.rs`, both of `ranking.rs`, and the one of a disk that stops answering | A reader found that they had become weaker. They now compare the cluster's number, ask `status` which is the last, and require a node's address in the error. |
 | `crates/cli/tests/etcd.rs` | It relied on bug 406, and now requires a refusal without `--force`. |
 | Those on `Lab::new`, the witness and the short walks | They keep logs now, but for the witness's salvages, which hung since its clients do not connect anew. `Lab::cut_power` loses the logs. The witness's last restore is forced, and follows a recovery or takes its place. |
 

@@ -59,7 +59,9 @@ pub use farline_protocol::model::durability::{Durability, TroubledDisk};
 #[doc(hidden)]
 pub use farline_protocol::timing::WILL_DELAY;
 pub use jobs::Progress;
-pub use recover::{Phase, Prospect, Recover, Recovered, await_comeback, prospect, recover};
+pub use recover::{
+    Phase, Prospect, Recover, Recovered, await_comeback, prefer_stops_checkpoint, prospect, recover,
+};
 pub use remnants::PerhapsOld;
 pub use repair::{Repair, StoreState, repair};
 pub use restore::table::{RestoreTable, restore_table};

@@ -15,6 +15,16 @@ pub(crate) fn durability(client: &mut Client) -> Option<Durability> {
     report.durability.map(|it| *it)
 }
 
+/// Whether anything may have become durable. Under a map that makes no cuts the sequencer does not say.
+pub(crate) fn may_have_a_state(client: &mut Client) -> bool {
+    durability(client).map(|it| it.durable.is_some()).unwrap_or_else(|| {
+        let map = client.description().map.clone();
+        let reports =
+            client.ask_each(map.active().map(|it| (map.members[it.index()].address, Request::Report)));
+        reports.iter().any(|it| matches!(it, Ok(Response::Reported(it)) if it.disk.is_some()))
+    })
+}
+
 /// As [`Client::sync`], but it gives up once `status` would name the disks that are behind, and at once if that does already.
 /// It then returns what the logs are waiting for. So it returns nothing if they have all, or there are none.
 pub(crate) fn sync(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Option<String> {

@@ -1,6 +1,6 @@
 //! Asks how a cluster stands with coming back from its redo logs, and gives the order if it waits for one.
 
-use crate::restore::read_configuration;
+use crate::restore::{self, Restore, read_configuration};
 use crate::{logs, resume, surveyed};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
@@ -84,6 +84,20 @@ pub(crate) fn settled_prospect(cluster: &str) -> Option<Prospect> {
             other => return other,
         }
     }
+}
+
+/// P16: founds a cluster for the checkpoint that a stop has left beside older logs, if every disk is there. Of the nodes' supervisors,
+/// only that of the first does so. It reads the checkpoint before it gives the logs up, and that is then [due](crate::Stage::Due).
+pub fn prefer_stops_checkpoint(cluster: &str, prospect: &Prospect, own: SocketAddr) -> Result<()> {
+    let left = stored(cluster)?.stopped.filter(|it| it.is_in_log).and_then(|it| it.checkpoint);
+    if left.is_some()
+        && left == prospect.later_checkpoint
+        && prospect.missing.is_empty()
+        && prospect.nodes.iter().min() == Some(&own)
+    {
+        restore::replace_logs(cluster, Restore { checkpoint: left, ..Restore::default() })?;
+    }
+    Ok(())
 }
 
 /// Waits while the cluster is coming back from its redo logs. Returns its tables, if it has come of those and has any.

@@ -9,7 +9,7 @@ use crate::{logs, resume, salvage, schedule, status, uncounted, will};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
-use farline_protocol::map::{Configuration, Map, Member};
+use farline_protocol::map::{COPIES, Configuration, Map, Member};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_DATA_DIRECTORY, Present};
 use farline_protocol::model::reach::Origin;
@@ -37,6 +37,9 @@ pub struct Stopped {
     /// Whether the redo logs have every acknowledged update, so that the same disks bring the cluster back by themselves.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_in_log: bool,
+    /// Whether the logs stay beside the checkpoint, since that has fewer than three copies. The next start needs every disk then.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_logs_too: bool,
     /// How many nodes have ended.
     pub ended: usize,
     /// The members that did not answer, and so may still be running.
@@ -76,7 +79,8 @@ fn carry_out(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Stopped> {
     // `farline down` removes a local cluster's logs, and must leave what a stop has saved.
-    let may_use_log = !wants_checkpoint && !matches!(name, ClusterName::Directory(_)) && can_use_log(client)?;
+    let may_keep_logs = !wants_checkpoint && !matches!(name, ClusterName::Directory(_));
+    let may_use_log = may_keep_logs && can_use_log(client)?;
     if let Some(node) = uncounted::list(client)?.diskless_node().filter(|_| !may_use_log) {
         return Err(Error::Invalid(format!("node {node} could save nothing: {NO_DATA_DIRECTORY}")));
     }
@@ -104,13 +108,17 @@ fn carry_out(
         // Should this fail too, the lease runs out.
         .inspect_err(|_| _ = order(client, StopStep::CallOff))?;
 
+    // P16: what `sync` has confirmed is on three disks, so the logs are given up only for a checkpoint that is too.
+    let keeps_logs_too = may_keep_logs
+        && checkpoint.as_ref().is_some_and(|it| it.copies < COPIES)
+        && logs::may_have_a_state(client);
     observe(Progress { stage: "ending", done_bytes: 0, total_bytes: 0 });
     let handover = crate::etcd::await_handovers(name, &client.description().map);
     let answering = answering_nodes(client)?;
     let description = client.description();
     let ended = description.map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining);
     let bequest = bequest(description, &Vec::from_iter(ended.cloned()), checkpoint.as_ref());
-    let will = draw_up(description, attempt, Bequest { is_in_log, ..bequest });
+    let will = draw_up(description, attempt, Bequest { is_in_log: is_in_log || keeps_logs_too, ..bequest });
     will::record(client, will.clone());
     order(client, StopStep::Finish(saved.cut)).map_err(|error| match error {
         Error::Unknown { .. } => {
@@ -136,6 +144,7 @@ fn carry_out(
         is_map_cleared: clearing.is_ok(),
         checkpoint,
         is_in_log,
+        keeps_logs_too,
         ended: answering.len(),
         unreached: members.filter(|address| !answering.contains(address)).collect(),
     })

@@ -33,8 +33,7 @@ enum Action {
 pub struct Saving {
     #[command(flatten)]
     pub reporting: Reporting,
-    /// How many checkpoints to keep, counting this one and no scheduled ones. Where a disk lacks room older ones go sooner, but never the
-    /// newest confirmed one
+    /// How many checkpoints to keep, counting this one and no scheduled ones.
     #[arg(long, value_name = "COUNT", default_value_t = farline_admin::KEEP)]
     pub keep: NonZeroUsize,
 }

@@ -68,7 +68,7 @@ pub fn explain(prospect: &Prospect, cluster: &str) -> String {
         let recover = format!("farline recover --cluster {cluster}{options}");
         lines.push(match later_checkpoint {
             Some(name) => format!(
-                "`{recover}` would lose {loses}\nthis brings that checkpoint back in place of the logs:\n  \
+                "`{recover}` would lose {loses}\nthis gives the logs up, and brings back the last checkpoint:\n  \
                  farline restore --cluster {cluster} --force --checkpoint {name}{}",
                 if missing.is_empty() { "" } else { " --confirm-ended" }
             ),

@@ -32,7 +32,7 @@ pub fn run(Arguments { saving: Saving { reporting, keep }, checkpoint }: Argumen
     };
     let stopped = farline_admin::stop_saving(&cluster, keep, checkpoint, progress::observer())
         .context("the stop has failed")?;
-    reporting.print(&stopped, |Stopped { checkpoint, is_in_log, ended, unreached, is_map_cleared }| {
+    reporting.print(&stopped, |Stopped { checkpoint, is_in_log, keeps_logs_too, ended, unreached, is_map_cleared }| {
         match checkpoint {
             Some(checkpoint) => {
                 checkpoint::print(checkpoint, started);
@@ -40,6 +40,9 @@ pub fn run(Arguments { saving: Saving { reporting, keep }, checkpoint }: Argumen
             }
             None if *is_in_log => println!("stopped {ended} nodes, whose redo logs have every update; starting them again on the same disks brings the records back"),
             None => println!("stopped {ended} nodes, which had no tables to save"),
+        }
+        if *keeps_logs_too {
+            println!("the redo logs stay too, so start every node with its log, and then do as `farline status` says");
         }
         if !unreached.is_empty() {
             println!("these members did not answer, so end them yourself if they still run: {unreached:?}");

@@ -90,6 +90,15 @@ fn cut_power(sandbox: &Sandbox) {
     sandbox.await_end_of(&pids);
 }
 
+/// Copies a folder within the data directory of each of the three nodes of the cluster `c`.
+fn copy_logs(sandbox: &Sandbox, from: &str, to: &str) {
+    for node in 0..3 {
+        let [from, to] = [from, to].map(|name| sandbox.path(&format!("c/data/node-{node}/{name}")));
+        let _there_may_be_none = fs::remove_dir_all(&to);
+        succeed(Command::new("cp").arg("-a").args([from, to]));
+    }
+}
+
 fn records(verification: &Value) -> u64 {
     verification["disks"].as_array().unwrap().iter().map(|disk| disk["records"].as_u64().unwrap()).sum()
 }
@@ -376,23 +385,16 @@ fn a_checkpoint_keeps_the_logs_from_coming_back_by_themselves_only_if_it_has_lat
     let sandbox = Sandbox::new();
     let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
     let run = |steps: &[&str]| steps.iter().fold(String::new(), |_, it| succeed(&mut farline(it)));
-    let copy = |from: &str, to: &str| {
-        for node in 0..3 {
-            let [from, to] = [from, to].map(|name| sandbox.path(&format!("c/data/node-{node}/{name}")));
-            let _there_may_be_none = fs::remove_dir_all(&to);
-            succeed(Command::new("cp").arg("-a").args([from, to]));
-        }
-    };
     run(&["up --nodes 3", "table create t --records 9 a:u64", "update t 7.a=1", "sync", "checkpoint"]);
     cut_power(&sandbox);
     run(&["up --nodes 3", "update t 7.a=2", "sync"]);
     sandbox.processes().into_iter().for_each(stop);
-    copy("redo", "as-if-stuck");
+    copy_logs(&sandbox, "redo", "as-if-stuck");
     sandbox.processes().into_iter().for_each(|pid| signal(pid, Signal::CONT));
     run(&["update t 7.a=3"]);
     let name = json(&mut farline("checkpoint"))["name"].as_str().unwrap().to_owned();
     cut_power(&sandbox);
-    copy("as-if-stuck", "redo");
+    copy_logs(&sandbox, "as-if-stuck", "redo");
     let advice = String::from_utf8(farline("up --nodes 3").output().unwrap().stderr).unwrap();
     assert!(advice.contains(&format!("even those that checkpoint {name} has saved")), "{advice}");
     fail(&mut farline("recover"), "has later updates than the redo logs");
@@ -407,6 +409,58 @@ fn a_checkpoint_keeps_the_logs_from_coming_back_by_themselves_only_if_it_has_lat
     assert_eq!(run(&["get t 7"]).trim(), "7: a=3");
     cut_power(&sandbox);
     assert_eq!(run(&["up --nodes 3", "get t 7"]).trim(), "7: a=3");
+    run(&["down --discard-checkpoints"]);
+}
+
+#[test]
+fn so_it_does_if_only_the_tables_have_changed() {
+    for change in [
+        "table drop t",
+        "table rename t other",
+        "table create new --records 1 a:u8",
+        "table grow t --records 99",
+    ] {
+        let sandbox = Sandbox::new();
+        let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+        let run = |steps: &[&str]| steps.iter().for_each(|it| _ = succeed(&mut farline(it)));
+        run(&[
+            "up --nodes 3",
+            "table create t --records 9 a:u64",
+            "table create kept --records 1 a:u8",
+            "sync",
+        ]);
+        sandbox.processes().into_iter().for_each(stop);
+        copy_logs(&sandbox, "redo", "as-if-stuck");
+        sandbox.processes().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+        run(&[change, "checkpoint"]);
+        cut_power(&sandbox);
+        copy_logs(&sandbox, "as-if-stuck", "redo");
+        fail(&mut farline("up --nodes 3"), "has later updates than the redo logs");
+        run(&["down --discard-checkpoints"]);
+    }
+}
+
+#[test]
+fn the_last_checkpoint_is_offered_where_the_logs_keep_nothing() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));
+    let run = |steps: &[&str]| steps.iter().fold(String::new(), |_, it| succeed(&mut farline(it)));
+    run(&[
+        "up --nodes 3",
+        "table create t --records 9 a:u64",
+        "update t 7.a=1",
+        "stop",
+        "up --nodes 3",
+        "restore",
+    ]);
+    cut_power(&sandbox);
+    let files =
+        (0..3).flat_map(|node| fs::read_dir(sandbox.path(&format!("c/data/node-{node}/redo"))).unwrap());
+    let logs = files.map(|it| it.unwrap().path()).filter(|it| it.extension().is_some_and(|it| it == "redo"));
+    logs.for_each(|it| fs::remove_file(it).unwrap());
+    let advice = String::from_utf8(farline("up --nodes 3").output().unwrap().stderr).unwrap();
+    succeed(&mut sandbox.farline(advice.split_once("\n  farline ").expect(&advice).1.trim()));
+    assert_eq!(run(&["get t 7"]).trim(), "7: a=1");
     run(&["down --discard-checkpoints"]);
 }
 

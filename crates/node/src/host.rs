@@ -113,7 +113,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     settings.checkpoints =
         options.data.as_deref().map(crate::checkpoint_store::marked_checkpoints).unwrap_or_default();
     let waker = Waker::new()?;
-    options.data.iter().for_each(|data| pass_over_unused_log(data, options.redo.as_deref()));
+    settings.unused_log =
+        options.data.as_deref().and_then(|data| pass_over_unused_log(data, options.redo.as_deref()));
     let start_log = |(path, sizes)| {
         RedoLog::start(path, options.data.as_deref(), Writer::new(sizes, DiskId(id.0)), waker.clone())
     };

@@ -120,6 +120,7 @@ const FINGERPRINTS: &[&str] = &[
     "5fa7fab3719e6e2c",
     "ba538d3b57c0c889",
     "0f23301b0e8a03c4",
+    "d31b08a900d620ed",
 ];
 
 #[test]

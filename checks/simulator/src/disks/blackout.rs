@@ -254,7 +254,7 @@ impl World {
                 Vec::new()
             };
             let outage = self.config_store.value().outage();
-            let order = Order { outage, without, is_forced, is_empty, shards_for_restore: None };
+            let order = Order { outage, without, is_forced, is_empty, ..Order::default() };
             let darkness = self.darkness.as_mut().expect("the power has been cut");
             darkness.order = Some(darkness.owed.is_none());
             let clerk = darkness.clerk.as_mut().expect("it has just been started");

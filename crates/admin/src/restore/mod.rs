@@ -84,6 +84,18 @@ pub fn restore(cluster: &str, restore: &Restore, mut observe: impl FnMut(Progres
         .map_err(|error| if has_changed { error.into_partial() } else { error })
 }
 
+/// Gives up the logs of a cluster that waits with no map, and no table of one that an operator has brought back meanwhile.
+pub(crate) fn replace_logs(cluster: &str, plain: Restore) -> Result<()> {
+    let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
+    let forced = Restore { force: true, ..plain.clone() };
+    let Some(found) = outage::find(&name, &forced)?.filter(|it| it.stored.awaits_redo_logs()) else {
+        return Ok(());
+    };
+    outage::Outage { resumes_stop: true, ..found }
+        .begin_anew(&name, &forced, Some(Wanted::of(plain.checkpoint.as_deref(), None)?), &mut |_| {})
+        .map(drop)
+}
+
 fn carry_out(
     cluster: &str,
     restore: &Restore,
@@ -255,6 +267,9 @@ fn serving_cluster(
         && surveyed::forerunner(&now) == first.map().map(|map| map.cluster).or(forerunner);
     if first.map().is_some() || is_continued {
         return connect(!is_continued && surveyed::forerunner(&now) != forerunner, None, Vec::new());
+    }
+    if now.awaits_redo_logs() && !restore.force {
+        return Err(outage::spare_logs("the last stop has left the records in them"));
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
     bootstrap::await_founders(&mut config_store, forerunner, restore.nodes, true, has_changed)?;

@@ -25,6 +25,8 @@ const QUIET: Duration = Duration::from_secs(3);
 pub struct Outage {
     pub stored: Configuration,
     pub prospect: Prospect,
+    /// Whether the new cluster is to restore the last stop by itself.
+    pub resumes_stop: bool,
 }
 
 /// Waits until the cluster serves, or has no map and no logs to come back from, or else its nodes have found each other.
@@ -48,7 +50,7 @@ pub fn find(name: &ClusterName, restore: &Restore) -> Result<Option<Outage>> {
                 }
                 let are_enough = nodes.len() >= restore.nodes.unwrap_or(COPIES);
                 if is_overdue || (are_enough && (prospect.missing.is_empty() || changed.elapsed() > QUIET)) {
-                    return Ok(Some(Outage { stored, prospect }));
+                    return Ok(Some(Outage { stored, prospect, resumes_stop: false }));
                 }
             }
             prospect if is_overdue => {
@@ -101,7 +103,14 @@ impl Outage {
             .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))?;
         // A node with a log may have started while the checkpoint was being read.
         recover::any_prospect(&cluster).map_or(Ok(()), |it| require_no_logs(restore, &it))?;
-        let order = Order { without, is_empty: true, shards_for_restore: Some(shards), ..Order::default() };
+        let resumes_stop = self.resumes_stop;
+        let order = Order {
+            without,
+            is_empty: true,
+            shards_for_restore: Some(shards),
+            resumes_stop,
+            ..Order::default()
+        };
         let founding = |_: &str| observe(Progress { stage: "founding", done_bytes: 0, total_bytes: 0 });
         recover::carry_out(&cluster, &self.stored, order, founding).map_err(|error| match error {
             Error::Failed(why) if !restore.confirm_ended && !self.prospect.missing.is_empty() => {
@@ -150,12 +159,13 @@ impl Outage {
 const CONFIRM: &str = "make sure that the old nodes have ended, and say so (--confirm-ended)";
 
 fn require_no_logs(restore: &Restore, prospect: &Prospect) -> Result<()> {
-    if restore.force || prospect.is_without_logs {
-        return Ok(());
-    }
-    Err(Error::Invalid(format!(
-        "the nodes' redo logs may have later updates than any checkpoint, so nothing was restored ({}); \
-         `farline status` says how the cluster comes back from them, and only a forced restore gives them up",
-        prospect.reason
-    )))
+    if restore.force || prospect.is_without_logs { Ok(()) } else { Err(spare_logs(&prospect.reason)) }
+}
+
+/// The refusal of a restore that is not forced.
+pub fn spare_logs(reason: &str) -> Error {
+    Error::Invalid(format!(
+        "the nodes' redo logs may have later updates than any checkpoint, so nothing was restored ({reason}); \
+         `farline status` says how the cluster comes back from them, and only a forced restore gives them up"
+    ))
 }

@@ -62,8 +62,13 @@ fn follow_until_settled(machine: &Machine) {
         match stage {
             // Its node reads its disk, or the cluster comes back from all of them.
             _ if prospect.as_ref().is_some_and(|it| it.phase != Phase::Waiting) => moved = Instant::now(),
-            _ if prospect.is_some() => {
-                lack = prospect.map(|it| recover::explain(&it, &cluster.in_full().to_string()))
+            _ if let Some(prospect) = &prospect => {
+                if let Err(error) =
+                    farline_admin::prefer_stops_checkpoint(&cluster.to_string(), prospect, plan.endpoint(0))
+                {
+                    tracing::warn!("the stop's checkpoint has not taken the place of the logs: {error}");
+                }
+                lack = Some(recover::explain(prospect, &cluster.in_full().to_string()))
             }
             Ok(Stage::Due { checkpoint, failure }) => {
                 if let Some(failure) = failure.filter(|_| is_seated) {

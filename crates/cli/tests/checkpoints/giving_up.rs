@@ -151,7 +151,7 @@ fn a_cluster_is_not_taken_for_ended_because_it_refuses_the_machine_of_the_comman
     let lab = Lab::new(3);
     lab.full_checkpoint();
     let mut store = lab.name().parse::<ClusterName>().unwrap().config_store();
-    let mut written = None;
+    let (mut written, cluster) = (None, lab.map().cluster);
     wait_until("the addresses are changed", || {
         let (version, bytes) = store.read().unwrap().unwrap();
         let changed = String::from_utf8(bytes).unwrap().replace("127.0.0.1:", "127.0.0.9:");
@@ -164,7 +164,7 @@ fn a_cluster_is_not_taken_for_ended_because_it_refuses_the_machine_of_the_comman
     });
     thread::sleep(Duration::from_secs(2));
     restore.kill().and_then(|()| restore.wait()).unwrap();
-    assert!(lab.has_map(), "the map has been cleared");
+    assert_eq!(lab.map().cluster, cluster, "the cluster has been given up");
 }
 
 /// As above, but three new nodes are refused too. They have no checkpoint, so even force gives nothing up.
@@ -219,7 +219,7 @@ fn a_forced_restore_that_misses_the_sequencer_leaves_the_cluster_its_map() {
     let restore =
         lab.farline("restore --checkpoint LAST --force").env("LD_PRELOAD", firewall).output().unwrap();
     // It may also have got through to a new sequencer.
-    assert!(lab.has_map(), "the map has been cleared: {restore:?}");
+    assert_eq!(lab.map().cluster, map.cluster, "the cluster has been given up: {restore:?}");
 }
 
 #[test]

@@ -22,6 +22,7 @@ fn restart_after_a_checkpoint_by_a_fast_clock() -> Lab {
 fn assert_restores(lab: &Lab, name: &str) {
     lab.cut_power();
     lab.up(3);
+    assert_eq!(json(&mut lab.farline("status"))["checkpoint"]["last"], name);
     assert_eq!(json(&mut lab.farline("restore --checkpoint LAST"))["checkpoint"], name);
 }
 

@@ -163,7 +163,8 @@ fn a_disk_that_stops_answering_is_left_out_and_fails_the_checkpoint_only_if_all_
     );
     assert!(lab.folders(0).contains(&first) && hang(0).unwrap().copies == 1);
     let error = hang(2).unwrap_err().to_string();
-    assert!(error.contains("no progress"), "{error}");
+    let names_a_node = lab.map().members.iter().any(|it| error.contains(&it.address.to_string()));
+    assert!(error.contains("no progress") && names_a_node, "{error}");
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! Stops of a cluster that keeps a redo log (P16).
 
 use std::fs;
+use std::process::Command;
 use std::thread;
 
-use crate::common::{fail, json, succeed, wait_until};
+use rustix::process::Signal;
+
+use crate::common::{fail, json, signal, succeed, wait_until};
 use crate::{Machines, WHOLE};
 
 /// Starts the three machines with `--redo`, and returns what they say.
@@ -46,6 +49,9 @@ fn a_stop_leaves_the_records_in_the_logs_and_nodes_without_those_found_no_empty_
     assert!(!stop(&machines, "stop"));
     let said = start_with(&machines, "off");
     assert!(said.iter().all(|it| it.contains("in the redo logs")), "{said:?}");
+    for restore in ["restore --checkpoint LAST --nodes 3", "restore --empty --nodes 3"] {
+        fail(&mut machines.farline(1, restore), "redo logs may have later updates");
+    }
     (0..3).for_each(|machine| machines.power_off(machine));
     start_with(&machines, "on");
     machines.await_output("get graph 7", "7: label=42");
@@ -115,5 +121,71 @@ fn after_a_power_cut_without_logs_nodes_that_keep_one_are_restored_as_any_others
     start_with(&machines, "on");
     machines.await_output("status", "farline restore");
     succeed(&mut machines.farline(1, "restore --checkpoint LAST --confirm-ended"));
+    machines.await_output("get graph 7", "7: label=43");
+}
+
+#[test]
+fn nor_does_a_restore_give_up_logs_that_the_nodes_were_started_without_after_a_power_cut() {
+    let machines = serving();
+    for arguments in ["checkpoint", "update graph 7.label=43", "sync"] {
+        succeed(&mut machines.farline(1, arguments));
+    }
+    machines.processes_with("\0node\0").into_iter().for_each(crate::common::stop);
+    (0..3).for_each(|machine| machines.power_off(machine));
+    start_with(&machines, "off");
+    machines.await_output("status", "started without the redo logs");
+    fail(
+        &mut machines.farline(1, "restore --checkpoint LAST --confirm-ended"),
+        "redo logs may have later updates",
+    );
+    (0..3).for_each(|machine| machines.power_off(machine));
+    start_with(&machines, "on");
+    machines.await_output("get graph 7", "7: label=43");
+}
+
+/// Ends the last machine and stops the others, so that the checkpoint has two copies.
+fn stop_short(machines: &Machines) {
+    machines.power_off(2);
+    machines.await_output("status", "trails");
+    assert_eq!(json(&mut machines.farline(1, "stop"))["keeps_logs_too"], true);
+    machines.await_ending();
+}
+
+#[test]
+fn a_stop_whose_checkpoint_is_short_keeps_the_logs_so_that_two_disks_may_still_be_lost() {
+    let machines = serving();
+    succeed(&mut machines.farline(1, "sync"));
+    stop_short(&machines);
+    for machine in ["0", "1"] {
+        let data =
+            fs::read_dir(machines.folder(machine).parent().unwrap()).unwrap().map(|it| it.unwrap().path());
+        data.filter(|it| it.is_dir() && !it.ends_with("start"))
+            .for_each(|it| fs::remove_dir_all(it).unwrap());
+    }
+    machines.start_together(0..3);
+    let recover = format!("recover --force --without {}:7400,{}:7400", machines.hosts[0], machines.hosts[1]);
+    assert!(succeed(&mut machines.farline(1, &recover)).contains("has saved"));
+    machines.await_output("get graph 7", "7: label=42");
+}
+
+#[test]
+fn and_if_none_is_lost_the_next_start_restores_that_checkpoint_in_place_of_older_logs() {
+    let machines = serving();
+    let copy = |from: &str, to: &str| {
+        for machine in ["0", "1", "2"] {
+            let [from, to] = [from, to].map(|name| machines.folder(machine).with_file_name(name));
+            let _there_may_be_none = fs::remove_dir_all(&to);
+            succeed(Command::new("cp").arg("-a").args([from, to]));
+        }
+    };
+    succeed(&mut machines.farline(1, "sync"));
+    let nodes = machines.processes_with("\0node\0");
+    nodes.iter().copied().for_each(crate::common::stop);
+    copy("redo", "as-if-stuck");
+    nodes.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    succeed(&mut machines.farline(1, "update graph 7.label=43"));
+    stop_short(&machines);
+    copy("as-if-stuck", "redo");
+    machines.start_together(0..3);
     machines.await_output("get graph 7", "7: label=43");
 }

@@ -37,14 +37,15 @@ pub fn remove_redo_log(data: &Path, is_discarded: bool) -> Result<()> {
 }
 
 /// P10: marks any log in the `data` directory that is not the one `in_use`, so that it will not pass for the last.
-pub fn pass_over_unused_log(data: &Path, in_use: Option<&Path>) {
-    let Ok(path) = data.join(REDO_FOLDER).canonicalize() else { return };
-    if in_use.and_then(|it| it.canonicalize().ok()).as_ref() != Some(&path)
-        && let Err(error) =
-            RedoDirectory::take(&path, Some(data)).and_then(|mut it| Ok(Label::pass_over(&mut it)?))
-    {
+/// Returns the cluster whose records that has.
+pub fn pass_over_unused_log(data: &Path, in_use: Option<&Path>) -> Option<u64> {
+    let path = data.join(REDO_FOLDER).canonicalize().ok();
+    let path = path.filter(|path| in_use.and_then(|it| it.canonicalize().ok()).as_ref() != Some(path))?;
+    let marked = RedoDirectory::take(&path, Some(data)).and_then(|mut it| Ok(Label::pass_over(&mut it)?));
+    marked.unwrap_or_else(|error| {
         tracing::warn!("cannot mark the unused redo log in {}, so remove it: {error:#}", path.display());
-    }
+        None
+    })
 }
 
 /// The feed bounds what its parcels take, and there is a report only when something has changed.

@@ -53,7 +53,8 @@ pub struct Bequest {
     /// How many shards the next cluster is to have, if the checkpoint would not fit in the usual number.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shards: Option<u16>,
-    /// P16: whether the members' redo logs have every acknowledged update. No empty cluster is then founded unasked.
+    /// P16: whether the members' redo logs stay: they have every acknowledged update, or else the checkpoint is short of
+    /// copies. No empty cluster is then founded unasked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_in_log: bool,
 }

@@ -102,13 +102,19 @@ impl Label {
     }
 
     /// Notes that a node is about to run without the log which these files are, if they are one.
-    pub fn pass_over(files: &mut dyn Files) -> io::Result<()> {
+    /// Returns the cluster of which they have records.
+    pub fn pass_over(files: &mut dyn Files) -> io::Result<Option<u64>> {
         match Label::read(files) {
-            Ok(label) if !label.is_passed_over => {
-                replace(&Label { is_passed_over: true, ..label }.encode(), files)
+            Ok(label) => {
+                let cluster =
+                    label.receipt.as_ref().filter(|it| it.claim.cut.is_some()).map(|it| it.made_in().cluster);
+                if !label.is_passed_over {
+                    replace(&Label { is_passed_over: true, ..label }.encode(), files)?;
+                }
+                Ok(cluster)
             }
             Err(Unlabelled::Unreadable(error)) => Err(error),
-            _ => Ok(()),
+            _ => Ok(None),
         }
     }
 

@@ -58,7 +58,7 @@ pub struct Loading {
 pub struct Life {
     /// The cluster and epoch of its map.
     pub map: (u64, Epoch),
-    /// The last cut that it knows to have changed a record.
+    /// The last cut that it knows to have changed a record or a table.
     pub last_change: CutNumber,
     /// Whether it knows of nothing that keeps a map from opening.
     pub may_go_on: bool,
@@ -79,6 +79,8 @@ pub struct Attendance {
     pub stock: Option<Arc<Stock>>,
     /// The checkpoints that it had when it started.
     pub checkpoints: Vec<Marked>,
+    /// The cluster whose log is on its disk, if it does not use that.
+    pub unused_log: Option<u64>,
     /// What has come of the step, once that is over.
     pub result: Option<StepResult>,
 }
@@ -114,6 +116,8 @@ pub struct Order {
     pub is_empty: bool,
     /// If that is for a restore, how many shards this has counted on. The new cluster then serves no table but the restore's.
     pub shards_for_restore: Option<u16>,
+    /// Whether that is the restore of the last stop, which then needs no command.
+    pub resumes_stop: bool,
 }
 
 /// How far a recovery has come.

@@ -98,6 +98,7 @@ impl Reconfiguration {
             sealed: self.sealed_for(replica),
             stock: attending.last.as_ref().and_then(|(_, stock)| stock.clone()),
             checkpoints: attending.checkpoints.clone(),
+            unused_log: attending.unused_log,
             result,
         })))
     }

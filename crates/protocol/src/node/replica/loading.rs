@@ -17,7 +17,7 @@ impl Replica {
         let membership = self.membership.as_ref()?;
         Some((
             (membership.role.map.cluster, membership.role.map.epoch),
-            membership.applier.metadata.last_change,
+            membership.applier.metadata.last_change.max(membership.applier.metadata.last_table_change),
         ))
     }
 

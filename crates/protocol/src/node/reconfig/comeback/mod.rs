@@ -38,7 +38,11 @@ pub struct Comeback {
 
 impl Comeback {
     pub fn new(settings: &Settings) -> Comeback {
-        let attending = Attending { checkpoints: settings.checkpoints.clone(), ..Attending::default() };
+        let attending = Attending {
+            checkpoints: settings.checkpoints.clone(),
+            unused_log: settings.unused_log,
+            ..Attending::default()
+        };
         Comeback { attending, ..Comeback::default() }
     }
 

@@ -23,6 +23,7 @@ impl Findings<'_> {
             is_without_logs: self.map.is_some()
                 && self.receipts().next().is_none()
                 && !self.has_strange_logs()
+                && !self.has_unused_logs()
                 && self.present.iter().all(|it| it.has_succeeded()),
             phase: Phase::Waiting,
             reason,

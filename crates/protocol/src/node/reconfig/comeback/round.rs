@@ -11,6 +11,7 @@ use crate::model::ids::{Epoch, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
 use crate::model::reach::{CATALOG, Origin};
 use crate::model::receipt::{DiskId, Receipt};
+use crate::model::stop::Bequest;
 use crate::node::context::Shared;
 use crate::node::reconfig::participant::announce;
 use crate::node::reconfig::store::ConfigStore;
@@ -216,7 +217,11 @@ impl Round {
                 if store.can_swap(shared.now) {
                     let mut value = stored.come_back(map, &self.last);
                     if let Some(order) = self.order.as_ref().filter(|order| order.is_empty) {
-                        (value.stopped, value.is_for_restore) = (None, order.shards_for_restore.is_some());
+                        value.is_for_restore = order.shards_for_restore.is_some();
+                        // A checkpoint that a stop has left beside the logs is now due as any other.
+                        let left =
+                            stored.stopped.clone().filter(|it| order.resumes_stop && it.checkpoint.is_some());
+                        value.stopped = left.map(|it| Bequest { is_in_log: false, ..it });
                     }
                     store.swap(shared, value);
                 }

@@ -2,7 +2,7 @@
 
 use crate::map::{COPIES, Configuration, Map, Member, machines};
 use crate::model::ids::{CutNumber, MemberIndex, NodeId};
-use crate::model::job::StateId;
+use crate::model::job::{Marked, StateId};
 use crate::model::reach::Origin;
 use crate::model::receipt::{Claim, Enrolled, Receipt, ReceiptNumber, Roll};
 use crate::model::stock::Stock;
@@ -123,6 +123,11 @@ impl<'a> Findings<'a> {
         receipts.any(|it| it.claim.cut.is_some() && !self.stored.has_given_up(it.made_in().cluster))
     }
 
+    /// Whether some node has a log of the stored map's cluster, and has been started without it.
+    pub fn has_unused_logs(&self) -> bool {
+        self.map.is_some_and(|map| self.present.iter().any(|it| it.unused_log == Some(map.cluster)))
+    }
+
     /// The newest receipt of the stored map's cluster. Without a map, the disks must agree on whose they are.
     pub fn receipt(&self) -> Result<&Arc<Receipt>, String> {
         let origins = BTreeSet::from_iter(self.receipts().map(|receipt| receipt.origin));
@@ -133,6 +138,9 @@ impl<'a> Findings<'a> {
         }
         match receipts[..] {
             [receipt] => Ok(receipt),
+            _ if origins.is_empty() && self.has_unused_logs() => {
+                Err("the nodes have been started without the redo logs in their --data; start them with those".into())
+            }
             _ if origins.is_empty() && self.has_strange_logs() => Err(
                 "the disks have the redo logs of another cluster than the configuration store names; to bring that back, \
                  end the nodes, empty the store, and start them again"
@@ -211,7 +219,19 @@ impl<'a> Findings<'a> {
     /// P16: the last checkpoint that has changes after `cut`. The logs were stuck or off then.
     fn checkpoint_beyond(&self, receipt: &Receipt, cut: Option<CutNumber>) -> Option<StateId> {
         let saved = self.present.iter().flat_map(|it| &it.checkpoints);
-        saved.filter(|it| it.is_beyond(receipt.made_in().cluster, cut)).map(|it| it.state).max()
+        // Where the logs keep nothing, any checkpoint has more.
+        let is_later = |it: &Marked| {
+            if cut.is_none() { !self.has_unused_logs() } else { it.is_beyond(receipt.made_in().cluster, cut) }
+        };
+        // Nothing says how far a stop's checkpoint goes, if all the disks with its mark are missing.
+        let left = self
+            .stored
+            .stopped
+            .as_ref()
+            .filter(|it| it.is_in_log)
+            .and_then(|it| it.checkpoint.as_ref()?.parse().ok());
+        let unseen = left.filter(|&state: &StateId| saved.clone().all(|it| it.state != state));
+        saved.filter(|it| is_later(it)).map(|it| it.state).chain(unseen).max()
     }
 
     /// The last checkpoint since the last restore that has nothing beyond this state.
