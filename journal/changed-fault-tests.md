@@ -119,3 +119,18 @@ A first stop must still be acted on within 1.5 s, and the member be back within 
 
 The audit, the walk and the known bugs' scripts now share [one rig](checkers.md#one-rig-for-python), with the same checks, limits and loads.
 `whose_checkpoints` and `forced_restore` in `checks/audit/rows.py` counted on one checkpoint being kept, though the default is two. They now give `--keep 1`, and expect what they did.
+
+## A second reader's verdicts
+
+Somebody who had written none of these read their diffs, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| The folders of `new_seeds`, the removal of a disk, and the wait after a power cut (f50ab276, e1a58ee3) | As strict. Each only makes sure of its fault or its files. |
+| `Wire::shape` asks again (f50ab276). | As strict, since it only fetches a table's layout. Why a node once gave no description is still not known. |
+| The judge of an empty founding (3dcb762e) | Stricter. |
+| The crowd's writers are all evicted (7e03cc72). | Stricter than the count that it replaces. Only the sequencer reports its sessions, so no other node can end the wait. |
+| The walk's operator runs `repair` (7239367b). | As strict, since a stall passed too. After a plain power cut the need for a repair is now reported. After other faults a needless one no longer shows as a stall. |
+| Six parts of one worker (5504c47a) | The same checks. The splitting is no longer tested there with two workers in one part. |
+| One rig for Python (3a862db8) | As strict. A rule of the packet filter that fails now fails the rig. Nothing used `etcd_lab.py`. |
+| The audit's two rows give `--keep 1` (3a862db8). | They check the same rule of descent, but say nothing of the default of two. |

@@ -73,3 +73,7 @@ What went without being said elsewhere in the manual retold the code, and no pro
 
 Two ways to a lower count were not taken. Moving the layouts or the models' differences to pages that are not counted would leave as much to read.
 Writing tables without blanks round their bars would only have fooled `wc`.
+
+**A second reader compared the diffs with what was left,** and mended about 65 places for 470 words. Most were reasons that had gone with a clause, or sentences that had become hard to read.
+Four had changed their meaning. A ruling seemed to hold 6,500 values, which takes a writer's 16 batches. Every posted update seemed to end as `Unknown`.
+A refused salvage was to be followed by a forced restore even if the missing nodes could come back. And the limits no longer said that the promises rest on their assumptions.
