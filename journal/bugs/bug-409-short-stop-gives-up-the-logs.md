@@ -9,6 +9,8 @@ Found by a tester of [the restores](../one-way-to-come-back.md).
 **Fix.** One with fewer than three copies leaves them, and the next start is a recovery. If the checkpoint is the later and every disk is there, a supervisor reads it back and only then gives the logs up. Otherwise `status` names the command.
 Waiting for a rebuild before the stop was the other way. It would not help with a hung disk, or with two machines left.
 
+The first fix went on counting that checkpoint as the later under the next cluster's map, once its folders had gone. The tester found that within five minutes.
+
 **Left.** `stop --checkpoint`, and a stop of a cluster whose store is a directory, still give the logs up. They say how many copies there are.
 
-**Test.** `a_stop_whose_checkpoint_is_short_keeps_the_logs_so_that_two_disks_may_still_be_lost` in `crates/cli/tests/start/logged.rs`, and the next.
+**Test.** `a_stop_whose_checkpoint_is_short_keeps_the_logs_so_that_two_disks_may_still_be_lost` in `crates/cli/tests/start/logged.rs`, and the next two.

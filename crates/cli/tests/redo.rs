@@ -361,6 +361,24 @@ fn without_two_disks_status_names_the_one_command_that_brings_it_back() {
 }
 
 #[test]
+fn the_log_of_a_larger_cluster_that_was_given_up_hides_no_later_state() {
+    let mut logged = Logged::start(5);
+    logged.confirm_a_total();
+    let shards = map(logged.cluster.name()).shards.len();
+    logged.kill_all();
+    (0..4).for_each(|disk| logged.start_node(disk));
+    logged.await_offer();
+    succeed(&mut logged.farline("recover --empty"));
+    assert!(map(logged.cluster.name()).shards.len() < shards);
+    logged.confirm_a_total();
+    let before = map(logged.cluster.name()).cluster;
+    logged.kill_all();
+    [4, 0, 1, 2, 3].into_iter().for_each(|disk| logged.start_node(disk));
+    wait_until("it is back", || map(logged.cluster.name()).cluster != before);
+    assert_eq!(succeed(&mut logged.farline("get totals 7")).trim(), "7: total=42");
+}
+
+#[test]
 fn a_restore_leaves_alone_the_logs_of_a_local_cluster_that_waits_for_an_operator() {
     let sandbox = Sandbox::new();
     let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster c"));

@@ -189,3 +189,22 @@ fn and_if_none_is_lost_the_next_start_restores_that_checkpoint_in_place_of_older
     machines.start_together(0..3);
     machines.await_output("get graph 7", "7: label=43");
 }
+
+#[test]
+fn once_that_checkpoint_has_been_restored_and_replaced_it_no_longer_counts_as_the_later() {
+    let machines = serving();
+    succeed(&mut machines.farline(1, "sync"));
+    stop_short(&machines);
+    ["0", "1", "2"].into_iter().for_each(|machine| remove_log(&machines, machine));
+    machines.start_together(0..3);
+    // The supervisors may get there first.
+    machines.farline(1, "restore --force --nodes 3 --checkpoint LAST").output().unwrap();
+    machines.await_output("get graph 7", "7: label=42");
+    for arguments in ["checkpoint --keep 1", "update graph 7.label=43", "sync"] {
+        succeed(&mut machines.farline(1, arguments));
+    }
+    machines.processes_with("\0node\0").into_iter().for_each(crate::common::stop);
+    (0..3).for_each(|machine| machines.power_off(machine));
+    machines.start_together(0..3);
+    machines.await_output("get graph 7", "7: label=43");
+}

@@ -55,7 +55,9 @@ impl<'a> Proof<'a> {
 
     /// How many shards the cluster has at least. Only its catalog can tell that there are no more.
     pub fn shard_count(self, receipt: &Receipt) -> u16 {
-        let reaches = receipt.line().flat_map(|(origin, _)| self.holdings(origin)).flat_map(|it| &it.reaches);
+        // The number changes only in a recovery that keeps nothing, and a disk may still have the chains from before that.
+        let kept = receipt.line().filter(|&(_, last)| last > CutNumber(0));
+        let reaches = kept.flat_map(|(origin, _)| self.holdings(origin)).flat_map(|it| &it.reaches);
         let last = reaches.map(|reach| reach.shard).filter(|&shard| shard != CATALOG).max();
         last.map_or(1, |shard| (shard.0 + 1).checked_next_power_of_two().unwrap_or(1))
     }

@@ -228,7 +228,7 @@ impl<'a> Findings<'a> {
             .stored
             .stopped
             .as_ref()
-            .filter(|it| it.is_in_log)
+            .filter(|_| self.stored.awaits_redo_logs())
             .and_then(|it| it.checkpoint.as_ref()?.parse().ok());
         let unseen = left.filter(|&state: &StateId| saved.clone().all(|it| it.state != state));
         saved.filter(|it| is_later(it)).map(|it| it.state).chain(unseen).max()
