@@ -134,3 +134,23 @@ Somebody who had written none of these read their diffs, and ran nothing.
 | Six parts of one worker (5504c47a) | The same checks. The splitting is no longer tested there with two workers in one part. |
 | One rig for Python (3a862db8) | As strict. A rule of the packet filter that fails now fails the rig. Nothing used `etcd_lab.py`. |
 | The audit's two rows give `--keep 1` (3a862db8). | They check the same rule of descent, but say nothing of the default of two. |
+
+## Verdicts on the restores and the crowds
+
+A tester who had written none of these read their diffs.
+
+| Change | Verdict |
+|---|---|
+| The two tests of later checkpoints in `redo.rs`, the story of a store that has gone back, and `etcd.rs` | Stricter. Each now requires a refusal where it had accepted an older state. |
+| `a_disk_that_stops_answering…` | The old test was wrong. The new one had stopped requiring that the error names a node, which **has been restored**. |
+| The two tests in `giving_up.rs` of a command that is firewalled | **They could no longer fail, and have been mended.** They required that the store still has a map, and a restore no longer clears that. They now require the same cluster. |
+| `ranking.rs` | **Weaker, and restored.** The rig chose `LAST`, so the product ranked nothing. They now also require that `status` names that checkpoint. |
+| Other tests that give `LAST` or a name for `newest` | As strict on the records, and on the refusals that remain. `LAST` needs a mark, so an unconfirmed checkpoint still cannot pass. |
+| The deleted tests of removal for room | Their feature has gone. The tests that remain require that nothing is removed, which is stricter. A stop that used to make its own room is now refused. |
+| The deleted tests of `newest`, of unreadable disks and of the store's record, and `status_advises_no_empty_start…` | **Weaker, as the product is.** Without logs, `status` may now advise an older checkpoint, another cluster's, dropped tables or `--empty` where it used to warn. `restoring.md` says only the first. |
+| `a_restore_keeps_the_checkpoint_that_it_has_checked…`, and `--nodes 5` for the roll call | As strict. |
+| The walk's operator without logs | **Weaker.** It takes the name from the disks, so no walk tries the restore that `status` prints. [The tester's rounds](testing-the-redo-log.md#stops-restores-and-recoveries-that-are-cut-short) did. |
+| `Lab::new` keeps logs, and `cut_power` removes them. | As strict for checkpoints. Those tests still say nothing of logs that outlive a cut, and bugs 407 to 410 lay there. |
+| The witness | As strict on the restored state. Beside logs its restore is forced, so it checks neither a refusal nor what a recovery brings back. A worker that ends at `WentBack` has first recorded that as unexpected. |
+| How long a crowd bears a silent or a slow member | **The limits are looser, as the rule is**, and the changes above say by how much. Each is now bounded on both sides, and the promise of 5 s has a new story. |
+| `after_some_lookups_in_each_shard…` has four records in each shard. | As strict. It is not a test of faults. |

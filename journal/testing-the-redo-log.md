@@ -78,3 +78,59 @@ That commit also broke `checks/known/etcd_lab.py`, which pairs its options word 
 - Tables of gigabytes, and `durable` stuck for longer than the floor's minute.
 - Checkpoints that are removed for room on a disk which they share with a log.
 - Real reboots. All nodes ran in one boot, so only the run with new ports made the disks alone prove that the old members had ended.
+
+## A second look, once the old restore had gone
+
+Another tester read the new [restore](one-way-to-come-back.md) and the fixes of bugs 403, 404 and 406, and tried the release build of de939101.
+Each machine was a set of namespaces that ran `farline start`. A cut silenced a machine and killed its processes, so **no unsynced write was lost** in these runs.
+
+Beyond the list above, the manual now promises these:
+
+9. A restore that is not forced gives up no log, and no record that a node holds.
+10. A restore gives nothing up before it has found a good copy of every shard. With no name, it takes only the last stop's checkpoint.
+11. A recovery passes over a later checkpoint only if it is forced.
+12. A hung disk fails no stop, and a stop or a restore that is killed can be run again.
+
+### What was found
+
+Each was shown at least twice unless the row says otherwise. Those that have a number passed with the trigger left out, and again after the fix.
+
+| Steps | What happened | Now |
+|---|---|---|
+| The logs are full. A table is dropped, and another takes its name. Then comes a checkpoint and a cut, or a stop and a new etcd. | The logs came back by themselves with the old table. | [Bug 407](bugs/bug-407-table-changes-pass-for-none.md) |
+| After a stop or a cut, the nodes are started with `--redo off`, and the restore that is advised is run. | Without `--force`, it gave up logs that had what `sync` had confirmed. | [Bug 408](bugs/bug-408-restore-gives-up-unused-logs.md) |
+| One node of five is paused during a stop, and two other disks are then lost. | The start deleted the logs, which had everything, and the checkpoint lacked 11 shards. | [Bug 409](bugs/bug-409-short-stop-gives-up-the-logs.md) |
+| With the first fix of that, such a checkpoint is restored onto empty disks, and a cut follows. It was run once. | `status` advised restoring it again, over later durable updates. | Mended with bug 409 |
+| Five nodes are restored onto four. After a `sync` and a cut, all five start. | `status` said that no state was left, though no disk had been lost. | [Bug 410](bugs/bug-410-old-shard-count-hides-the-state.md) |
+| The logs are still full when a checkpoint has been restored, and a cut follows. | `status` offered only `recover --empty`. | It offers the checkpoint. |
+| 3f631199 is started after a plain stop of the new release. It was run once. | It served no tables. The logs stayed, and the new release offered `recover --force`. | The changelog says to stop with `--checkpoint` first. |
+| A stop's checkpoint is short of copies, and later than stuck logs. A cut comes as the next start replaces those logs, between the receipt and the swap. | In six tries of seven the nodes waited for ever, and nothing named a command that works. | **Open.** Nothing is lost. `restore --force --checkpoint NAME --nodes COUNT` brings all back. |
+
+Bug 410 turned up by chance, in a trial of the fix of bug 409 that ended with one more cut. The others came from reading the code.
+
+### Stops, restores and recoveries that are cut short
+
+Two writers each raised one field of 28 records to a rising number, and a third client read and called `sync`. All were the command, so the load was light.
+A round was a stop, a cut of all or of three machines, or a forced restore. At a random moment the command, nodes or machines were killed, or nodes or etcd were paused.
+Some rounds then lost two logs, and half had further cuts during the start. The operator ran whatever `status` printed, and that was killed too in two cases of five.
+
+The checker required one state in all records, no stale read, all that `sync` had confirmed, all that was acknowledged if the stop had succeeded, and exactly the checkpoint if the restore had.
+
+| Build | Runs, on three or five nodes | Rounds | Result |
+|---|---|---|---|
+| de939101 | 6, of which 3 began with an upgrade and 2 kept no logs | 29 | Held. One run ended waiting for a `repair`, as is known where two of etcd's three machines go. The operator has run that since. |
+| 45e99552 | 3, with more stops beside a lost machine | 31 | Held |
+| 44fef260 | 4, likewise | 39 | Held |
+
+These rounds found none of the bugs above, so they are the weaker evidence.
+
+A folder that 3f631199 had stopped came back whole with a member silent in that stop, and with two cuts in the first start.
+If that stop is cut short before it has cleared the map, the new release refuses to start, and says why. Clusters in which two or four of five nodes kept no log came back by the printed command.
+
+### Leads that were not followed
+
+- A node reads the marks of its checkpoints only when it starts. A recovery in which only living members have a later checkpoint would not know of that.
+- A node with a log of an unknown cluster joins any cluster that has followed a stop or a restore, since `is_foreign_to` excuses both. That deletes the log.
+- An order outlives its command by 2 s. So a forced restore that says that nothing was done may still give the logs up, if the missing nodes come just then.
+- A disk from before its node was replaced still vouches for its old roll. If all later disks are away, `recover --without` may say that it loses nothing which `sync` has confirmed.
+- Among unequal nodes, a forced restore can give the logs up for a checkpoint that then does not fit. `restoring.md` promises otherwise.
