@@ -65,6 +65,23 @@ It kept **about 60% while one or two members trailed, and 52% during the rebuild
 That build had a fault of this work, which the kept script 22500000256 found. A batch that does not concern a spare goes in a cut without it. If the spare had applied that before it was asked, it never named the batch,
 and the sequencer now awaited it for ever. That makes every cut look long, which shrinks the writers' shares to a sixteenth. The run's moves waited 15 ms in their queues on average, against 1 in a calm one, which would fit. It was not traced there.
 
+## On one machine
+
+These are `adaacbe0` and `d492e2f0` in turn on 32 cores, three times, so they differ by all the other changes too. `scripts/trailing` had 4 million records and 8 workers, and `scripts/narrow-links` 6 million records and 24 s.
+No run had a violation. **The host was busy:** the runs waited for it for 112, 180 and 233 CPU-seconds before, and for 13, 3 and 460 after. So only the first two runs after are sound.
+
+| | Aim | Before | After |
+| --- | --- | --- | --- |
+| 7 nodes: calm, M moves/s | | 1.74, 2.50, 2.51 | 2.44, 2.60, 0.98 |
+| The share kept while one trails | 85% | 77, 62, 58% | **71, 67**, 75% |
+| 16 nodes: calm, M moves/s | | 0.92, 0.63, 0.70 | 1.37, 1.48, 0.40 |
+| The share kept while one trails | 85% | 88, 84, 120% | **88, 78**, 101% |
+| Links of 400 Mbit/s: the share kept during a rebuild | 70% | 56, 56, 48% | **54, 55, 51%** |
+| A lone update's median beside eight exports, ms | 10 | 1.7, 1.4, 1.3 | 1.4, 1.4, 1.5 |
+
+The exports meet their aim. Seven nodes and the rebuild miss theirs, and 16 nodes meet theirs in one sound run of two. No gain shows, and little was expected, since most of the changes apply only to over 16 machines.
+[Earlier runs](failures-at-peak.md#what-a-trailing-member-costs) of 16 nodes kept 94 to 95%. These cannot say whether that has been lost, and the overlapping questions, which do apply there, are the first thing to race.
+
 ## Not built
 
 - **Two spares, of which either will do.** That is the real way round a slow spare, but the one that is passed over would apply changes to records of which it has no image, so C8 and the salvage would change. It also doubles the fetching.
