@@ -12,5 +12,6 @@ Waiting for a rebuild before the stop was the other way. It would not help with 
 The first fix went on counting that checkpoint as the later under the next cluster's map, once its folders had gone. The tester found that within five minutes.
 
 **Left.** `stop --checkpoint`, and a stop of a cluster whose store is a directory, still give the logs up. They say how many copies there are.
+A power cut just as the start replaces the logs can leave the nodes waiting for logs, with no advice. `farline restore --force --nodes N --checkpoint NAME` then brings all back.
 
 **Test.** `a_stop_whose_checkpoint_is_short_keeps_the_logs_so_that_two_disks_may_still_be_lost` in `crates/cli/tests/start/logged.rs`, and the next two.
