@@ -49,6 +49,33 @@ changes three records where ours changes four, with its receipt. Its one thread 
 | email-enron | 2.99, 3.37, 3.34 | 0.6211, 0.6178, 0.6148 |
 | soc-slashdot | 5.93, 4.86, 4.96 | 0.3483, 0.3463, 0.3508 |
 
+## Beside `44fef260`
+
+The two commits took turns, three times, on one otherwise idle virtual machine with 32 AMD EPYC cores. Each ran its own
+`farline bench WORKLOAD --seconds 4 --json` with its own defaults, on 10 million records. The baseline has 16 workers and a window of 1,024,
+and `44fef260` has 12 and 2,800. No run had a violation, or an operation that failed, was unknown or was unfinished.
+
+**By the medians, `44fef260` commits 39 times the baseline's moves with skew, and 2.8 times without.** Its worst run against the baseline's best gives 35 and 2.6 times.
+With skew, the slowest 1% of moves wait 15 to 19 ms, where the baseline's wait 2.6 to 3.3 s. The median move is no faster, and a larger share is refused: 8% against 3%.
+
+| workload | commit | moves/s | refused/s | records read/s | move p50 ms | move p99 ms | move max ms | read p99 ms | cores | bytes a move |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| `moves` | baseline | 83,885 | 2,930 | 608,753 | 4.2 | 2,584 | 6,849 | 1,393 | 24.6 | 22,998 |
+| | | 59,500 | 2,147 | 419,511 | 8.1 | 3,305 | 6,944 | 1,938 | 20.8 | 25,394 |
+| | | 78,452 | 2,734 | 567,478 | 4.9 | 2,684 | 6,832 | 1,493 | 23.6 | 23,336 |
+| | `44fef260` | 2,952,470 | 269,942 | 21,604,899 | 7.0 | 18.7 | 62 | 7.5 | 22.8 | 1,045 |
+| | | 3,247,574 | 294,373 | 23,731,667 | 6.4 | 14.5 | 48 | 6.3 | 23.6 | 1,043 |
+| | | 3,092,012 | 281,427 | 22,599,701 | 6.8 | 15.1 | 55 | 7.1 | 23.4 | 1,043 |
+| `uniform` | baseline | 1,138,664 | 823 | 7,598,093 | 6.5 | 30.5 | 165 | 19.3 | 25.8 | 4,675 |
+| | | 980,789 | 726 | 6,544,186 | 7.6 | 35.9 | 173 | 22.3 | 25.5 | 4,707 |
+| | | 1,058,587 | 773 | 7,063,325 | 7.0 | 33.0 | 158 | 20.7 | 25.3 | 4,742 |
+| | `44fef260` | 2,938,234 | 7,799 | 19,689,829 | 8.6 | 17.8 | 32 | 6.8 | 22.1 | 969 |
+| | | 3,074,734 | 8,101 | 20,601,220 | 8.2 | 16.2 | 31 | 6.9 | 22.6 | 970 |
+| | | 2,935,095 | 7,783 | 19,647,121 | 8.7 | 17.0 | 29 | 6.6 | 22.1 | 969 |
+
+The machine's cores waited for their host for 9, 18 and 11 s in the baseline's turns, and for 3, 1 and 3 s in the others, so the baseline's second turn is probably too slow.
+`0dc8cf44` made 3.61 to 3.77 million `moves` with the slowest 1% at 9 ms, with no redo log and on another such machine. The two were not run in turn, so the cause of that gap is unknown.
+
 ## Is the default window fair to it?
 
 Single runs of 2 s on a busy machine, as moves a second and the p99 in milliseconds:
