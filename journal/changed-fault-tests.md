@@ -154,3 +154,4 @@ A tester who had written none of these read their diffs.
 | The witness | As strict on the restored state. Beside logs its restore is forced, so it checks neither a refusal nor what a recovery brings back. A worker that ends at `WentBack` has first recorded that as unexpected. |
 | How long a crowd bears a silent or a slow member | **The limits are looser, as the rule is**, and the changes above say by how much. Each is now bounded on both sides, and the promise of 5 s has a new story. |
 | `after_some_lookups_in_each_shard…` has four records in each shard. | As strict. It is not a test of faults. |
+| The tests that came with bugs 407 to 410 | They only add cases and checks. |

@@ -104,7 +104,7 @@ Each was shown at least twice unless the row says otherwise. Those that have a n
 | Five nodes are restored onto four. After a `sync` and a cut, all five start. | `status` said that no state was left, though no disk had been lost. | [Bug 410](bugs/bug-410-old-shard-count-hides-the-state.md) |
 | The logs are still full when a checkpoint has been restored, and a cut follows. | `status` offered only `recover --empty`. | It offers the checkpoint. |
 | 3f631199 is started after a plain stop of the new release. It was run once. | It served no tables. The logs stayed, and the new release offered `recover --force`. | The changelog says to stop with `--checkpoint` first. |
-| A stop's checkpoint is short of copies, and later than stuck logs. A cut comes as the next start replaces those logs, between the receipt and the swap. | In six tries of seven the nodes waited for ever, and nothing named a command that works. | **Open.** Nothing is lost. `restore --force --checkpoint NAME --nodes COUNT` brings all back. |
+| A stop's checkpoint is short of copies, and later than stuck logs. A cut comes as the next start replaces those logs, between the receipt and the swap. | In six tries of seven the nodes waited for ever, and nothing named a command that works. | **Open**, but nothing is lost. `restoring.md` now gives the forced restore that brings all back. `status` still does not. |
 
 Bug 410 turned up by chance, in a trial of the fix of bug 409 that ended with one more cut. The others came from reading the code.
 
@@ -120,7 +120,7 @@ The checker required one state in all records, no stale read, all that `sync` ha
 |---|---|---|---|
 | de939101 | 6, of which 3 began with an upgrade and 2 kept no logs | 29 | Held. One run ended waiting for a `repair`, as is known where two of etcd's three machines go. The operator has run that since. |
 | 45e99552 | 3, with more stops beside a lost machine | 31 | Held |
-| 44fef260 | 4, likewise | 39 | Held |
+| 44fef260 | 6, likewise | 45 | Held |
 
 These rounds found none of the bugs above, so they are the weaker evidence.
 
