@@ -126,6 +126,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes from 25be620 to b1e808a7 cost together.
 - [cost-of-the-later-fixes.md](cost-of-the-later-fixes.md): the same for the fixes since 1839ed06.
 - [last-check.md](last-check.md): the last check of the promises, and what it did not show.
+- [last-check-of-the-new-core.md](last-check-of-the-new-core.md): the same for the new core, with power cuts, salvages and keyed tables.
 - [open-waits.md](open-waits.md): what has been tried against each wait that is still open.
 - [contradictions.md](contradictions.md): where the documents of 1839ed06 disagreed, and how each place was settled.
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
