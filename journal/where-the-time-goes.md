@@ -236,9 +236,60 @@ Only the full size can show whether the final core carries the customer's load f
 2. How long do others wait when a member is frozen, when workers are paused and killed, and when the sequencer's machine and another are destroyed?
 3. What does the redo log cost on 256 million records? The machines' disks are too small for 2 billion.
 
+### The eighth and ninth looks
+
+Both ran `6f7c4fcd`, whose data path is the final one. The eighth draw lost 17% of its time, and the ninth 20%, each with several machines near one half. No finished run had a violation. [The manual](../docs/performance.md) has every rate.
+
+**Five minutes on 2 billion records made 6.03 and 5.68 million moves a second, with a p99 of 333 and 308 ms.** So the rate is met once, and the 200 ms never.
+
+| Phase | The limit | Half / 90% / all done, s | Computing | Sending | Stolen | Waiting | What for, and why the last were last |
+| --- | --- | --- | --: | --: | --: | --: | --- |
+| Load, eighth | 40 s | 118 / 139 / **165** | 14% | 19% | 14% | 53% | Commits. The last three lost 29 to 48%. |
+| Load, ninth | 40 s | 141 / 172 / **196** | 12% | 18% | 20% | 50% | The same, with 38 to 47%. |
+| Move, eighth | 27 M a second | **6.03 M a second** | 24% | 22% | 17% | 37% | As means: 2 ms in the queue, 11 for the lock, 44 for the posts, 53 for the commit. |
+| Move, ninth | 27 M a second | **5.68 M a second** | 24% | 22% | 20% | 35% | 0, 10, 47 and 56 ms. |
+| Audit | 13 s | 23, and 31 | 8 to 10% | 13 to 15% | 11 to 14% | 65% | Reads. |
+
+- **The changes of map have nearly gone.** The eighth set one member aside in five minutes, and the ninth none. The fifth look had 28 changes and a rebuild. The longest waits were 5.7 s, of a read, and 3.2 s.
+- **What is left is the slow machines' own moves.** The typical move of the three slowest took 166 to 220 ms, and they make over 2% of all. Their bare trips take 19 to 26 ms, and 100 to 210 for the slowest 1%.
+  So no quorum can bring the 1% within 200 ms there. Those machines would have to be given less work, or a move fewer trips.
+- `bounded` made 69 and 67% of `moves`, and 3f631199 made 28 and 43%.
+- **Large calls made 3.25 and 2.96 million, where the sixth draw made 4.7.** They follow the slowest holder of a hot lock. The builds were not raced on one draw, so the early locks and the longer sweeps are not cleared.
+- `louvain` took 77 and 70 s, against 53 on the seventh draw. Whether the paced loads cost it anything was not measured.
+- With the redo log, 256 million records made 4.70 million, with 23% stolen. No run of that size went without it. A node's folder had 1.7 GB afterwards, and `durable` was not recorded.
+- **The eighth draw's run with faults gave nothing.** One machine lost 60% of its time, and its single loading thread was two minutes behind the rest. The faults had been timed by the first machine, and fell into the load.
+  An attempt to lengthen the run's time limit then stalled it.
+
+The ninth draw ran the faults on 2 billion records, with 22% stolen. Nothing was lost or left unknown. Of the killed workers' 1,526 updates in doubt, 1,361 had committed, and none was half made.
+
+| Fault | Rate before | Longest wait on other machines, and on the median one (aim 2 s) | 80% of the rate after (aim 5 s) | Three copies after (aim 60 s) |
+| --- | --: | --: | --- | --- |
+| A member is frozen for 3 s. | 5.0 M | 3.3 s, 2.7 s | 2.3 s | |
+| Four workers are paused for 4 s, and two are killed. | 4.8 M | 1.7 s, 1.1 s | At once | |
+| The sequencer's machine and another are destroyed. | 5.2 M | **5.3 s**, 3.1 s | Not in the 74 s that were left, which kept 41% | 81 s |
+
+So on a bad draw the failover is no better than at the fourth look, and one wait broke the 5 s. Since 64 machines have not held, 256 were not tried.
+
 ## One machine
 
-This is `0dc8cf44` in turn with 3f631199 on 32 quiet cores, with five nodes and three runs of 4 s each.
+`6f7c4fcd` ran in turn with 3f631199 on 32 quiet cores. [The baseline](baseline.md#beside-44fef260) has its own entry.
+
+| Work | 3f631199 | `6f7c4fcd` |
+| --- | --- | --- |
+| `moves`, M a second | 3.18, 3.00, 3.18 | 3.87, 3.54, 3.36 |
+| Its CPU-µs a move | 7.7, 8.0, 7.7 | 6.5, 7.0, 7.3 |
+| By the relay under TLS | 1.63, 1.48, 1.37 | 1.89, 1.67, 1.74 |
+| Its CPU-µs a move | 11.9, 12.9, 12.5 | 9.9, 9.9, 10.7 |
+| `bounded` | 2.35, 2.01, 2.05 | 2.56, 2.23, 2.16 |
+| A lone move, ms | 0.96, 0.98, 0.98 | 0.79, 0.83, 0.91 |
+| By the relay under TLS | 2.07, 1.85, 1.81 | 1.53, 1.59, 1.55 |
+| Twelve calm nodes, thousands a second | 945, 928, 898 | 879, 915, 887 |
+| The share kept with stalls of 300 ms | 28, 30, 27% | 67, 64, 64% |
+| Its p99, ms, and new maps | 306 to 323, and 34 to 45 | 30 to 31, and none |
+
+The share under stalls has fallen below the aim of 70%, which an earlier build met. The cause was not looked for.
+
+Before that, `0dc8cf44` ran in turn with 3f631199 on 32 quiet cores, with five nodes and three runs of 4 s each.
 
 | Work | 3f631199, M a second | Now | 3f631199, CPU-µs a move | Now |
 | --- | --- | --- | --- | --- |

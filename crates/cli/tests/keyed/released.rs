@@ -49,7 +49,7 @@ fn assert_whole(client: &mut Client, name: &str, kind: Type, count: u64) {
 fn a_checkpoint_with_tables_of_format_1_comes_back_with_every_key() {
     let (sandbox, cluster) = (Sandbox::new(), common::cluster(Disorder::Mild));
     let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/keyed/format-1/data");
-    let name = "checkpoint-1799583536098-ce682de7ff9c328d-1-116";
+    let name = "1799583536098-ce682de7ff9c328d-1-116";
     let restore = format!("restore --cluster {} --checkpoint {name} --from", cluster.name());
     succeed(sandbox.farline(&restore).arg(kept));
     let client = &mut common::connect(&cluster);
