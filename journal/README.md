@@ -614,6 +614,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 408: a restore that was not forced gave up logs which the nodes had been started without](bugs/bug-408-restore-gives-up-unused-logs.md)
 - [Bug 409: a stop gave the logs up for a checkpoint with two copies](bugs/bug-409-short-stop-gives-up-the-logs.md)
 - [Bug 410: the log of a larger cluster that had been given up hid what `sync` had confirmed](bugs/bug-410-old-shard-count-hides-the-state.md)
+- [Bug 411: a disk that cannot be read passes for an empty one](bugs/bug-411-unreadable-disk-passes-for-empty.md)
 - [Bug 369: a resumed run finished its old graph if a share was behind a link](bugs/bug-369-resumed-run-finishes-an-old-graph.md)
 - [Bug 370: `louvain` cut small components up](bugs/bug-370-small-components-are-cut-up.md)
 - [A slow transaction never committed beside a busy writer](bugs/bug-381-slow-transaction-starves.md)
