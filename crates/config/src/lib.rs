@@ -41,7 +41,7 @@ pub use last_word::LastWord;
 pub use ledger::{Ledger, Seat, Service};
 pub use members::prepare_for_forks;
 pub use name::ClusterName;
-pub use own_folder::{make_own_folder, require_own_folder};
+pub use own_folder::{is_planted, make_own_folder, require_own_folder};
 pub use place::{PLACE_FILE, is_copy, record_place};
 pub use presence::Presence;
 pub use roster::{EtcdMember, EtcdRoster, Finding, Roll};

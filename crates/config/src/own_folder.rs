@@ -36,6 +36,13 @@ pub fn require_own_folder(path: &Path) -> Result<(), Error> {
     }
 }
 
+/// Whether an entry with this owner is another user's, in a `folder` that is open to others. The sticky bit allows that.
+pub fn is_planted(owner: u32, folder: &Metadata) -> bool {
+    has(folder, Mode::SVTX)
+        && (has(folder, Mode::WGRP) || has(folder, Mode::WOTH))
+        && ![0, folder.uid(), rustix::process::geteuid().as_raw()].contains(&owner)
+}
+
 type Flaw = Option<(PathBuf, &'static str)>;
 
 const FOREIGN: &str = "it belongs to another user";

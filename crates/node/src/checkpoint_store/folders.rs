@@ -9,13 +9,12 @@ use super::format::{CONFIRMED, DRAFT, MANIFEST, Manifest, RECORDS, WITHHELD};
 use super::mark::Mark;
 use super::reservations::Reservations;
 use super::sequel;
-use crate::predecessor;
+use crate::FolderLock;
 use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
 use farline_protocol::model::job::{Folder, JobResult, Marked, Present, Retention, Saved, StateId};
-use rustix::fs::Mode;
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
@@ -31,7 +30,7 @@ const FILE_TIME_GRAIN_MS: u64 = 2000;
 pub struct DataDirectory {
     place: Place,
     /// Locked against other nodes. The mutex keeps a folder from being removed while it is marked.
-    handle: Mutex<File>,
+    handle: Mutex<FolderLock>,
     /// For the node's thread, which must not wait for the disk.
     newest: Mutex<Option<(StateId, u64)>>,
     /// Nobody waits for the disk with this lock either.
@@ -55,9 +54,7 @@ impl DataDirectory {
     pub fn open(path: &Path, cluster: &Whereabouts) -> Result<DataDirectory> {
         let open = || {
             DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-            let handle = File::open(path)?;
-            predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
-                .context("another node is using it")?;
+            let handle = FolderLock::take(path)?;
             let newest = confirmed_checkpoints(path).ok().and_then(Iterator::max);
             let newest = Mutex::new(newest.map(|it| (it, time_of(it, &path.join(format!("{PREFIX}{it}"))))));
             anyhow::Ok(DataDirectory {
@@ -70,7 +67,7 @@ impl DataDirectory {
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
     }
 
-    fn lock(&self) -> MutexGuard<'_, File> {
+    fn lock(&self) -> MutexGuard<'_, FolderLock> {
         self.handle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -253,13 +250,9 @@ fn directories_among(paths: impl IntoIterator<Item = PathBuf>) -> Result<Vec<Pat
         .collect()
 }
 
-/// Whether another user has put this in a `directory` that is open to others. The sticky bit does not prevent that.
 fn is_planted(path: &Path, directory: &Path) -> bool {
     let (Ok(entry), Ok(directory)) = (path.symlink_metadata(), directory.metadata()) else { return false };
-    let mode = Mode::from_raw_mode(directory.mode());
-    mode.contains(Mode::SVTX)
-        && mode.intersects(Mode::WGRP | Mode::WOTH)
-        && ![0, directory.uid(), rustix::process::geteuid().as_raw()].contains(&entry.uid())
+    farline_config::is_planted(entry.uid(), &directory)
 }
 
 /// Whether a path that holds no checkpoint is one, or has them a level further down.
@@ -301,16 +294,18 @@ pub fn marked_checkpoints(directory: &Path) -> Vec<Marked> {
 
 /// Removes every checkpoint from a data directory, and nothing else. It fails if a node is using that.
 pub fn remove_checkpoints(directory: &Path) -> Result<()> {
-    let handle = match File::open(directory) {
-        Err(cause) if cause.kind() == ErrorKind::NotFound => None,
-        other => Some(other.with_context(|| format!("cannot open {}", directory.display()))?),
+    let lock = match FolderLock::take(directory) {
+        // Two commands may be removing it.
+        Err(_) if !directory.try_exists()? => return Ok(()),
+        other => other
+            .with_context(|| format!("a node is using {}, or it cannot be opened", directory.display()))?,
     };
-    predecessor::outwait(directory.display(), || handle.iter().try_for_each(|it| Ok(it.try_lock()?)))
-        .with_context(|| format!("a node is using {}", directory.display()))?;
     folders(directory)?.into_iter().try_for_each(|(_, folder)| match fs::remove_dir_all(&folder) {
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
         other => other.with_context(|| format!("cannot remove {}", folder.display())),
-    })
+    })?;
+    lock.remove();
+    Ok(())
 }
 
 /// A message can carry a path only as text.

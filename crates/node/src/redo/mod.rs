@@ -31,6 +31,7 @@ pub fn remove_redo_log(data: &Path, is_discarded: bool) -> Result<()> {
         // The label goes first. Without it, what a removal that is cut short leaves is no cluster's.
         let labels = names.iter().filter(|name| name.split('.').next() == Some(LABEL));
         labels.chain(names.iter().filter(is_log)).try_for_each(|name| directory.remove(name))?;
+        directory.lock.into_iter().for_each(crate::FolderLock::remove);
         let _it_may_have_other_files = std::fs::remove_dir(path);
     }
     Ok(())
@@ -76,6 +77,16 @@ impl RedoLog {
     pub fn collect(&self, feed: &mut Feed) {
         while let Some(parcel) = feed.next_parcel() {
             self.parcels.send(parcel).expect("the writer runs as long as the node");
+        }
+    }
+
+    /// Has the disk sync all that the node has applied, and waits for that after doing what is to be done `meanwhile`.
+    pub fn finish(&self, feed: &mut Feed, meanwhile: impl FnOnce()) {
+        feed.flush();
+        self.collect(feed);
+        meanwhile();
+        while feed.awaits_disk() {
+            feed.hear(self.reports.recv().expect("the writer runs as long as the node"));
         }
     }
 }

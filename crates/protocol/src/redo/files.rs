@@ -31,6 +31,12 @@ pub trait Files {
     /// Makes the names last, as `create`, `rename` and `remove` have left them.
     fn sync_directory(&mut self) -> io::Result<()>;
 
+    /// P1: whether no other machine can reach it. Only then does its lock prove that an earlier holder has ended, since a
+    /// file server takes the lock away from a machine that is only cut off.
+    fn is_local(&mut self) -> bool {
+        true
+    }
+
     /// How much more the files could take, if that is known.
     fn free_bytes(&mut self) -> Option<u64> {
         None

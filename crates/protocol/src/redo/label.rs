@@ -277,7 +277,9 @@ impl Labeller {
             }
             Err(reason) => return Err(reason.to_string()),
         };
-        if label.holders.last() != Some(&NodeId(self.drawn.0)) {
+        if !files.is_local() {
+            label.holders.clear();
+        } else if label.holders.last() != Some(&NodeId(self.drawn.0)) {
             label.holders.drain(..label.holders.len().saturating_sub(HOLDERS_MAX - 1));
             label.holders.push(NodeId(self.drawn.0));
         }

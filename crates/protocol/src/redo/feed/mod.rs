@@ -4,6 +4,7 @@
 //! It runs on the node's own thread, and never waits. If the disk fails or falls behind, every chain ends (P4).
 
 pub mod bases;
+mod ending;
 mod progress;
 
 use super::catalog::Catalog;

@@ -15,6 +15,7 @@ pub struct Disk {
     pub fails_a_sync: bool,
     /// What the log's files may take in all.
     pub room_bytes: Option<usize>,
+    pub is_on_a_server: bool,
 }
 
 pub fn is_log(name: &str) -> bool {
@@ -90,6 +91,10 @@ impl Files for Disk {
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.files.remove(name).map(drop).ok_or(ErrorKind::NotFound.into())
+    }
+
+    fn is_local(&mut self) -> bool {
+        !self.is_on_a_server
     }
 
     fn free_bytes(&mut self) -> Option<u64> {
