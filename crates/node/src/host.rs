@@ -173,7 +173,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let map_note = last_word.map(MapNote::start).transpose()?;
     settings.predecessor = map_note.as_ref().and_then(|note| note.found);
     let own_waker = waker.clone();
-    let termination = map_note.is_some().then(|| Termination::catch(move || own_waker.wake())).transpose()?;
+    let has_last_words = map_note.is_some() || redo_log.is_some();
+    let termination = has_last_words.then(|| Termination::catch(move || own_waker.wake())).transpose()?;
     let continuity = Arc::default();
     let host = Host {
         agent,
@@ -326,7 +327,12 @@ impl Host {
         if self.termination.as_ref().is_some_and(Termination::is_asked) {
             // The word of its end must be true before anybody can read it.
             self.memory.revoke_all();
-            self.map_note.take().into_iter().for_each(MapNote::bid_farewell);
+            let note = self.map_note.take();
+            let bid_farewell = || note.into_iter().for_each(MapNote::bid_farewell);
+            match self.redo_log.as_ref().zip(self.node.feed()) {
+                Some((log, feed)) => log.finish(feed, bid_farewell),
+                None => bid_farewell(),
+            }
             Termination::end_process();
         }
     }

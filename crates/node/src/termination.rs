@@ -1,4 +1,5 @@
-//! SIGTERM ends a node, but gives it a moment to leave word of its end. A reboot and a container's removal both send it.
+//! SIGTERM ends a node, but gives it a moment to sync its redo log, and to leave word of its end.
+//! A reboot and a container's removal both send it.
 
 use crate::fail_stop::LAST_WORDS_LIMIT;
 use signal_hook::consts::SIGTERM;
