@@ -90,7 +90,7 @@ class Cluster:
 
     def _start_command(self, machine: Machine) -> str:
         rules = " --wait-for-all" if self._waits_for_all else ""
-        log = "" if self.keeps_log else " --redo off"
+        log = " --redo on" if self.keeps_log else " --redo off"
         return f"start --nodes {self._size} --data {machine.data} {OPTIONS}{rules}{log}"
 
     def _run_start(self, machine: Machine) -> Answer:

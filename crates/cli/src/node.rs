@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use farline_admin::local::{ClusterDirectory, Plan};
 use farline_config::ClusterName;
-use farline_node::{LogQueue, REDO_FOLDER, Scheduling};
+use farline_node::{LogQueue, Medium, REDO_FOLDER, Scheduling};
 use signal_hook::consts::{SIGHUP, SIGXCPU};
 use tracing_subscriber::EnvFilter;
 
@@ -130,12 +130,19 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
     // That is how a supervisor tells its node of etcd's members, if the home directory cannot be written.
     let supervisors = arguments.data.iter().map(|data| data.join("start"));
     supervisors.filter(|it| it.is_dir()).for_each(farline_config::also_remember_in);
-    let usual = if arguments.data.is_some() && !arguments.temporary { Redo::InData } else { Redo::Off };
-    let redo = match settings.tuning.redo.unwrap_or(usual) {
+    let lasting = arguments.data.as_deref().filter(|_| !arguments.temporary);
+    let usual = || lasting.map_or(Ok(Redo::Off), usual_redo);
+    let redo = match settings.tuning.redo.map_or_else(usual, Ok)? {
         Redo::Off => None,
         Redo::InData => Some(arguments.data.as_ref().context("a redo log needs --data")?.join(REDO_FOLDER)),
         Redo::In(path) => Some(path),
     };
+    if let Some(path) = redo.as_ref().filter(|it| Medium::at(it).is_ok_and(|it| it == Medium::Memory)) {
+        tracing::warn!(
+            "the redo log in {} is in memory, so a reboot loses what `sync` confirms",
+            path.display()
+        );
+    }
     // P17: beside a redo log, checkpoints are only backups.
     let usual = if redo.is_some() { Duration::ZERO } else { CHECKPOINT_INTERVAL };
     let scheduling = Scheduling {
@@ -159,6 +166,29 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
         redo,
         scheduling: Some(scheduling).filter(|it| !it.interval.is_zero()),
         metrics: settings.metrics,
+    })
+}
+
+/// A folder in memory is no disk, unless the operator says so.
+fn usual_redo(data: &Path) -> Result<Redo> {
+    let folder = data.join(REDO_FOLDER);
+    let Some(warning) = warning_of_memory(&folder) else { return Ok(Redo::InData) };
+    ensure!(
+        !folder.exists(),
+        "the redo log in {} is in memory, and a reboot loses it; give `--redo on` to use it all the same",
+        folder.display()
+    );
+    tracing::warn!("{warning}");
+    Ok(Redo::Off)
+}
+
+/// What an operator must know of a folder for logs that nobody has asked for, if it is in memory.
+pub fn warning_of_memory(folder: &Path) -> Option<String> {
+    Medium::at(folder).is_ok_and(|it| it == Medium::Memory).then(|| {
+        format!(
+            "{} is in memory, so no redo log is kept there, and a reboot loses the checkpoints too; name a folder on a disk",
+            folder.display()
+        )
     })
 }
 
