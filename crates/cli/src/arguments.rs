@@ -116,15 +116,24 @@ impl Redo {
     /// What `up` passes on to one of its nodes.
     pub fn for_node(&self, number: usize) -> PathBuf {
         match self {
-            Redo::Off => "off".into(),
-            Redo::InData => "on".into(),
             Redo::In(path) => path.join(format!("node-{number}")),
+            _ => self.to_string().into(),
+        }
+    }
+}
+
+impl std::fmt::Display for Redo {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Redo::Off => formatter.write_str("off"),
+            Redo::InData => formatter.write_str("on"),
+            Redo::In(path) => path.display().fmt(formatter),
         }
     }
 }
 
 /// `start` remembers its options, and may be run from elsewhere the next time.
-fn parse_redo(text: &str) -> Result<Redo> {
+pub fn parse_redo(text: &str) -> Result<Redo> {
     Ok(match text {
         "off" => Redo::Off,
         "on" => Redo::InData,

@@ -4,6 +4,7 @@
 //! farline-cluster   marks the directory as ours, and says whether we made the directory itself
 //! farline-place,    see farline-config
 //! secret, register/
+//! farline-logs      where the redo logs are, and which are kept; see `logs`
 //! processes/        an `entry` for each node process ever started
 //! logs/             a file for each node that `LocalCluster` started
 //! data/             the data directory of each such node, which outlives it
@@ -25,6 +26,7 @@ use farline_protocol::model::job::StateId;
 use rustix::process::Pid;
 
 use super::entry::{self, Enrolment, Life};
+use super::logs::{Fate, RECORD};
 use super::process::Process;
 
 const MARK: &str = "farline-cluster";
@@ -52,6 +54,10 @@ impl ClusterDirectory {
         Self { path: path.to_owned() }
     }
 
+    pub(super) fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Lays out a new cluster with no nodes. The directory must be missing, empty, or left by a cluster
     /// whose processes have all ended. Nobody else can create a cluster there while the result is open.
     pub fn create(&self) -> Result<File> {
@@ -72,7 +78,11 @@ impl ClusterDirectory {
             bail!("it holds {foreign:?}, which is not farline's; name a new or empty directory");
         }
         let running = self.running(&list(&self.path.join(PROCESSES))?)?.len();
-        ensure!(running == 0, "it is in use by {running} nodes; `farline down` stops them");
+        ensure!(
+            running == 0,
+            "it is in use by {running} nodes; `farline stop` saves their records and ends them, and `farline down` \
+             ends them at once and keeps what their redo logs have"
+        );
 
         // The checkpoints stay, and so does the store's word on which of them is the last, and on which logs are outdated.
         let store = || ClusterName::Directory(self.path.clone()).config_store();
@@ -130,7 +140,11 @@ impl ClusterDirectory {
             return Ok(());
         }
         // A start that has failed must leave the logs from which it was to come back.
-        self.remove_cluster(discard_checkpoints, discard_checkpoints).map(drop)
+        self.remove_cluster(if discard_checkpoints { Fate::Discarded } else { Fate::Stay }).map(drop)
+    }
+
+    pub(super) fn has_nodes(&self) -> Result<bool> {
+        Ok(!self.running(&list(&self.path.join(PROCESSES))?)?.is_empty())
     }
 
     /// Whether the process with this id is running, and is a node of this cluster.
@@ -201,28 +215,27 @@ impl ClusterDirectory {
     }
 
     /// Kills every node, waits until they are gone, and removes the cluster's files but nobody else's.
-    /// The data directories stay if they hold a confirmed checkpoint, unless that is to be discarded.
-    /// The redo logs in them go. Returns how many nodes were running, or `None` if there was no cluster.
+    /// Confirmed checkpoints stay, and redo logs that have tables are [kept](Self::kept_logs), unless both are to be
+    /// discarded. Returns how many nodes were running, or `None` if there was no cluster.
     pub fn tear_down(&self, discard_checkpoints: bool) -> Result<Option<usize>> {
-        self.remove_cluster(discard_checkpoints, true)
+        self.remove_cluster(if discard_checkpoints { Fate::Discarded } else { Fate::Kept })
     }
 
-    fn remove_cluster(&self, discard_checkpoints: bool, discard_logs: bool) -> Result<Option<usize>> {
-        self.stop_and_remove(discard_checkpoints, discard_logs)
+    fn remove_cluster(&self, logs: Fate) -> Result<Option<usize>> {
+        self.stop_and_remove(logs)
             .with_context(|| format!("cannot remove the cluster at {}", self.path.display()))
     }
 
-    fn stop_and_remove(&self, discard_checkpoints: bool, discard_logs: bool) -> Result<Option<usize>> {
+    fn stop_and_remove(&self, logs: Fate) -> Result<Option<usize>> {
         let mark = match fs::read_to_string(self.path.join(MARK)) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
             other => other?,
         };
+        let spent = if logs == Fate::Kept { self.spent_clusters(self.has_nodes()?) } else { Vec::new() };
         let stopped = self.stop_processes()?;
         self.remove_contents()?;
-        for directory in self.data_directories()? {
-            farline_node::remove_redo_log(&directory, discard_logs)?;
-        }
-        if !discard_checkpoints && !self.checkpoints()?.is_empty() {
+        self.dispose_of_logs(logs, &spent)?;
+        if logs != Fate::Discarded && !self.checkpoints()?.is_empty() {
             return Ok(Some(stopped));
         }
         for name in list(&self.path.join(DATA))?.iter().filter(|name| is_numbered(name, "")) {
@@ -312,7 +325,7 @@ impl ClusterDirectory {
 }
 
 fn is_ours(name: &str) -> bool {
-    [MARK, PROCESSES, LOGS, DATA, SECRET, REGISTER, PLACE_FILE].contains(&name)
+    [MARK, PROCESSES, LOGS, DATA, SECRET, REGISTER, PLACE_FILE, RECORD].contains(&name)
         || name.starts_with(DRAFT_PREFIX)
 }
 
@@ -322,13 +335,13 @@ fn is_entry(name: &str) -> bool {
 }
 
 /// Whether this is the name of a node's log or data directory, which end in `suffix`.
-fn is_numbered(name: &str, suffix: &str) -> bool {
+pub(super) fn is_numbered(name: &str, suffix: &str) -> bool {
     let number = name.strip_prefix("node-").and_then(|rest| rest.strip_suffix(suffix));
     number.is_some_and(|number| number.parse::<usize>().is_ok())
 }
 
 /// A link to a folder is the user's, and stays.
-fn remove_if_empty(folder: &Path) -> io::Result<()> {
+pub(super) fn remove_if_empty(folder: &Path) -> io::Result<()> {
     match fs::remove_dir(folder) {
         Err(cause) if matches!(cause.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::NotADirectory) => {
             Ok(())
@@ -338,14 +351,14 @@ fn remove_if_empty(folder: &Path) -> io::Result<()> {
 }
 
 /// The names in a folder; none if it is missing.
-fn list(folder: &Path) -> io::Result<Vec<String>> {
+pub(super) fn list(folder: &Path) -> io::Result<Vec<String>> {
     let names = fs::read_dir(folder).and_then(|entries| {
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     });
     unless_missing(names)
 }
 
-fn remove(path: &Path) -> io::Result<()> {
+pub(super) fn remove(path: &Path) -> io::Result<()> {
     unless_missing(if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) })
 }
 

@@ -1,7 +1,8 @@
-//! A cluster of separate processes on this machine, which leaves nothing behind but confirmed checkpoints.
+//! A cluster of separate processes on this machine, which leaves nothing behind but what it has saved.
 
 mod directory;
 mod entry;
+mod logs;
 mod process;
 mod reaper;
 
@@ -13,7 +14,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use farline_node::{Budget, machine};
+use farline_node::{Budget, FolderLock, machine};
 use farline_transport::Disorder;
 use rustix::process::{Pid, Signal};
 
@@ -21,6 +22,7 @@ use crate::{Phase, Prospect};
 
 pub use self::directory::ClusterDirectory;
 pub use self::entry::Enrolment;
+pub use self::logs::Founders;
 use self::reaper::Reaper;
 pub use self::reaper::serve_as_reaper;
 
@@ -153,6 +155,27 @@ impl LocalCluster {
         Self::create(program, directory, plan, false)?.launch(site)
     }
 
+    /// If the cluster there waits for disks, starts those founders again that have ended. Returns nothing otherwise.
+    #[doc(hidden)]
+    pub fn relaunch_at(
+        program: &Path,
+        directory: &Path,
+        plan: Plan,
+        site: impl Fn(usize) -> Site,
+    ) -> Result<Option<Self>> {
+        let mut cluster = Self::attach(program, directory, plan)?;
+        if !cluster.directory.has_nodes().unwrap_or(false) || crate::prospect(&cluster.name).is_none() {
+            return Ok(None);
+        }
+        for number in 0..plan.nodes {
+            let data = cluster.directory.data_path(number);
+            if !data.exists() || FolderLock::try_take(&data).is_ok() {
+                cluster.spawn(site(number), Some(number))?;
+            }
+        }
+        Ok(Some(cluster).filter(|it| !it.nodes.is_empty()))
+    }
+
     fn launch(mut self, site: impl Fn(usize) -> Site) -> Result<Self> {
         (0..self.plan.nodes).try_for_each(|number| self.add_node_at(site(number)).map(drop))?;
         Ok(self)
@@ -200,6 +223,11 @@ impl LocalCluster {
 
     /// As [`add_node`](Self::add_node), in a given place.
     pub fn add_node_at(&mut self, site: Site) -> Result<u32> {
+        self.spawn(site, None)
+    }
+
+    /// It takes the machine and the data directory of the `earlier` node with that number.
+    fn spawn(&mut self, site: Site, earlier: Option<usize>) -> Result<u32> {
         let Plan {
             nodes,
             disorder,
@@ -216,10 +244,11 @@ impl LocalCluster {
         let is_own = self.reaper.is_none() || self.directory.identity() == self.identity;
         ensure!(is_own, "the cluster at {} has been taken down", self.name);
         let (number, log) = self.directory.create_log()?;
+        let place = earlier.unwrap_or(number);
         let child = Command::new(&self.program)
             .args(["node", "--detach", "--cluster", &self.name])
             .args(["--nodes", &nodes.to_string()])
-            .args(["--machine", &site.machine.unwrap_or_else(|| format!("local-{number}"))])
+            .args(["--machine", &site.machine.unwrap_or_else(|| format!("local-{place}"))])
             .args(site.listen.map(|address| format!("--listen={address}")))
             .args(site.advertise.map(|address| format!("--advertise={address}")))
             .args(site.source.map(|address| format!("--source={address}")))
@@ -233,7 +262,7 @@ impl LocalCluster {
             .args(["--disorder", &disorder.to_string()])
             .args(["--metrics", "127.0.0.1:0"])
             .arg("--data")
-            .arg(self.directory.data_path(number))
+            .arg(self.directory.data_path(place))
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)

@@ -2,12 +2,14 @@
 
 mod directory;
 mod held;
+mod shelf;
 
 pub use directory::RedoDirectory;
 pub use held::HeldFiles;
+pub use shelf::UnusedLog;
 
 use anyhow::{Context, Result};
-use farline_protocol::redo::{Feed, Files, LABEL, Label, Parcel, Report, Writer};
+use farline_protocol::redo::{Feed, Label, Parcel, Report, Writer};
 use farline_transport::Waker;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -15,27 +17,6 @@ use std::time::Instant;
 
 /// Where a redo log is kept within a data directory.
 pub const REDO_FOLDER: &str = "redo";
-
-/// Removes the redo log from a `data` directory that no node uses, if it has no records or those are to be `discarded`.
-/// Other files in its folder stay.
-pub fn remove_redo_log(data: &Path, is_discarded: bool) -> Result<()> {
-    let path = data.join(REDO_FOLDER);
-    if !path.is_dir() {
-        return Ok(());
-    }
-    let mut directory = RedoDirectory::take(&path, None)
-        .with_context(|| format!("a node is using {}, or it cannot be opened", path.display()))?;
-    let names = Vec::from_iter(directory.list()?.into_iter().map(|(name, _)| name));
-    let is_log = |name: &&String| name.ends_with(".redo");
-    if is_discarded || !names.iter().any(|name| is_log(&name)) {
-        // The label goes first. Without it, what a removal that is cut short leaves is no cluster's.
-        let labels = names.iter().filter(|name| name.split('.').next() == Some(LABEL));
-        labels.chain(names.iter().filter(is_log)).try_for_each(|name| directory.remove(name))?;
-        directory.lock.into_iter().for_each(crate::FolderLock::remove);
-        let _it_may_have_other_files = std::fs::remove_dir(path);
-    }
-    Ok(())
-}
 
 /// P10: marks any log in the `data` directory that is not the one `in_use`, so that it will not pass for the last.
 /// Returns the cluster whose records that has.

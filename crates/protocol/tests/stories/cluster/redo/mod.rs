@@ -6,6 +6,7 @@ mod chains;
 mod coming_back;
 mod disk;
 mod endings;
+mod holders;
 mod receipts;
 mod sample;
 mod syncing;
