@@ -11,7 +11,7 @@ use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{CutNumber, ShardId, TableId};
 use farline_protocol::model::reach::{CATALOG, Origin, Reach};
 use farline_protocol::node::Scan;
-use farline_protocol::redo::{self, Catalog, Survey};
+use farline_protocol::redo::{self, Catalog, Label, Survey, Unlabelled};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -57,6 +57,9 @@ struct Disk<'a> {
     path: &'a Path,
     files: HeldFiles,
     survey: Survey,
+    /// The cut that its label names as durable.
+    durable: Option<(Origin, CutNumber)>,
+    damage: Vec<String>,
 }
 
 impl Disk<'_> {
@@ -64,7 +67,17 @@ impl Disk<'_> {
         let mut files = HeldFiles::of(&mut RedoDirectory::open(path)?)
             .with_context(|| format!("cannot read {}", path.display()))?;
         let survey = redo::survey(&mut files)?;
-        Ok(Disk { path, files, survey })
+        let label = Label::read(&mut files);
+        let durable = label.as_ref().ok().and_then(|label| {
+            let receipt = label.receipt.as_ref()?;
+            let cut = receipt.claim.cut?;
+            receipt.line().find(|&(_, kept)| cut <= kept).map(|(origin, _)| (origin, cut))
+        });
+        let unlabelled =
+            label.err().filter(|it| !matches!(it, Unlabelled::Missing) || !survey.origins().is_empty());
+        let mut damage = [survey.damage(), survey.damaged_ends(&mut files, durable)].concat();
+        damage.extend(unlabelled.map(|it| it.to_string()));
+        Ok(Disk { path, files, survey, durable, damage })
     }
 
     fn shards_at(&self, (origin, cut): (Origin, CutNumber)) -> Vec<ShardId> {
@@ -157,6 +170,10 @@ pub fn verify_disks_alone(paths: &[PathBuf]) -> Result<DiskVerification> {
     let cut = ends.iter().copied().rfind(is_whole).with_context(|| {
         format!("there is no cut that every shard reaches on these disks{}", damage(&disks))
     })?;
+    let durable = disks.iter().filter_map(|it| it.durable).filter(|it| it.0 == origin).map(|it| it.1).max();
+    let lost = durable.filter(|&it| it > cut);
+    let lost = lost
+        .map(|it| format!("cut {it} was durable, but these disks have every shard only as far as cut {cut}"));
     // Idle disks end at different cuts, so it takes the first end at which the state was already the same.
     let holdings =
         Vec::from_iter(disks.iter().flat_map(|it| it.survey.holdings()).filter(|it| it.origin == origin));
@@ -164,6 +181,10 @@ pub fn verify_disks_alone(paths: &[PathBuf]) -> Result<DiskVerification> {
     let same_from = (0..shards).map(ShardId).chain([CATALOG]).filter_map(since).max().unwrap_or(cut);
     let cut = ends.range(same_from..=cut).copied().find(is_whole).unwrap_or(cut);
     let catalog = catalog_among(&mut disks, (origin, cut))?;
+    // Damage that has been found explains that better.
+    if let Some(lost) = lost.filter(|_| disks.iter().all(|it| it.damage.is_empty())) {
+        bail!(lost);
+    }
     Ok(compare(&mut disks, (origin, cut), &catalog, Sums::new()))
 }
 
@@ -179,8 +200,7 @@ fn check(paths: &[PathBuf]) -> Result<()> {
 
 /// The first damage, as the end of a sentence.
 fn damage(disks: &[Disk]) -> String {
-    let first =
-        |disk: &Disk| Some(format!("; in {}, {}", disk.path.display(), disk.survey.damage().first()?));
+    let first = |disk: &Disk| Some(format!("; in {}, {}", disk.path.display(), disk.damage.first()?));
     disks.iter().find_map(first).unwrap_or_default()
 }
 
@@ -201,7 +221,7 @@ fn compare(
         let shards = Vec::from_iter(disk.shards_at(at).into_iter().filter(|it| it.0 < catalog.facts.shards));
         shards.iter().filter(|_| compared.is_ok()).for_each(|shard| copies[shard.index()] += 1);
         let records = *compared.as_ref().unwrap_or(&0);
-        let faults = disk.survey.damage().into_iter().chain(compared.err()).collect();
+        let faults = disk.damage.iter().cloned().chain(compared.err()).collect();
         VerifiedDisk { path: disk.path.to_owned(), shards: shards.len(), records, faults }
     };
     let disks = disks.iter_mut().map(verify).collect();

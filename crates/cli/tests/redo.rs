@@ -196,7 +196,7 @@ fn up_gives_each_node_a_disk_and_damage_to_one_is_found() {
     wait_until("it is on the disks", || {
         records(&json(&mut sandbox.farline(&format!("verify --cluster c {disks}")))) == 3 * 8100
     });
-    succeed(&mut sandbox.farline("down --cluster c"));
+    cut_power(&sandbox);
 
     let path = sandbox.path("disks/node-1/0000000001.redo");
     let mut bytes = fs::read(&path).unwrap();
@@ -506,7 +506,7 @@ fn logs_from_before_a_time_without_any_do_not_come_back_by_themselves() {
     let unlogged = ["up --nodes 3 --redo off", "restore", "update t 7.a=2", "stop"];
     logged.into_iter().chain(unlogged).for_each(|it| _ = succeed(&mut farline(it)));
     fs::remove_dir_all(sandbox.path("c/register")).unwrap();
-    fail(&mut farline("up --nodes 3"), "has later updates than the redo logs");
+    fail(&mut farline("up --nodes 3 --redo on"), "has later updates than the redo logs");
     fail(&mut farline("recover"), "has later updates than the redo logs");
     for arguments in ["down", "up --nodes 3", "restore --checkpoint LAST"] {
         succeed(&mut farline(arguments));

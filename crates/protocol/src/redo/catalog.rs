@@ -61,14 +61,14 @@ impl Catalog {
         Catalog { tables: metadata.tables.clone(), rescued: metadata.rescued.clone(), facts }
     }
 
-    /// All of it, for another node.
+    /// All of it, for another node. The schemas' limit counts them in this form, and in JSON they may not fit in a message.
     pub(crate) fn encode(&self) -> Vec<u8> {
-        self.change_from(&Catalog::default())
+        postcard::to_extend(&self.difference_from(&Catalog::default()), Vec::new()).expect("it is plain data")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Catalog> {
         let mut catalog = Catalog::default();
-        catalog.apply(bytes).map(|()| catalog)
+        catalog.make(postcard::from_bytes(bytes).ok()?).map(|()| catalog)
     }
 
     /// The metadata of a cluster that begins with it, after `cut`.
@@ -91,20 +91,26 @@ impl Catalog {
 
     /// The change that leads to it from `old`.
     pub(super) fn change_from(&self, old: &Catalog) -> Vec<u8> {
+        serde_json::to_vec(&self.difference_from(old)).expect("it is plain data")
+    }
+
+    fn difference_from(&self, old: &Catalog) -> Change {
         let is_new = |entry: &&Arc<TableEntry>| old.tables.get(&entry.shape.table) != Some(entry);
         let edition = Some(self.rescued.edition()).filter(|&it| it != old.rescued.edition());
-        let change = Change {
+        Change {
             tables: self.tables.values().filter(is_new).cloned().collect(),
             dropped: old.tables.keys().copied().filter(|table| !self.tables.contains_key(table)).collect(),
             rescued: edition.map(|edition| (edition, self.rescued.pages().to_vec())),
             facts: self.facts.clone(),
-        };
-        serde_json::to_vec(&change).expect("it is plain data")
+        }
     }
 
     /// Makes such a change, unless it is malformed.
     pub(super) fn apply(&mut self, change: &[u8]) -> Option<()> {
-        let Change { tables, dropped, rescued, facts } = serde_json::from_slice(change).ok()?;
+        self.make(serde_json::from_slice(change).ok()?)
+    }
+
+    fn make(&mut self, Change { tables, dropped, rescued, facts }: Change) -> Option<()> {
         dropped.iter().for_each(|table| _ = self.tables.remove(table));
         self.tables.extend(tables.into_iter().map(|entry| (entry.shape.table, entry)));
         self.facts = facts;

@@ -1,6 +1,7 @@
 //! The disk's side of a recovery: it says what it has, takes a seal, loads its chains, and takes the new receipt.
 //!
 //! It reads the files afresh, so it finds damage that the writer knows nothing of. Nothing is deleted meanwhile.
+//! A reading begins again only if the files have changed, or can be read further, however long it takes.
 
 use super::catalog::Catalog;
 use super::files::Files;
@@ -17,6 +18,7 @@ use crate::model::table::Shape;
 use crate::thread_pool::ThreadPool;
 use crate::timing::DISK_RETRY_INTERVAL;
 use farline_verbs::Region;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,14 +59,38 @@ pub struct Outcome {
     pub result: Result<Option<Catalog>, String>,
 }
 
+#[derive(Debug)]
+struct Reading {
+    survey: Survey,
+    /// The files, and how many parcels had been written, when it began.
+    lengths: BTreeMap<u64, u64>,
+    parcels: u64,
+    /// Once it has ended: when it last tried what the disk had refused.
+    tried_at: Option<Time>,
+    /// Whether the writer has gone back to its own work since, which may have changed the files.
+    is_set_aside: bool,
+}
+
+impl Reading {
+    fn is_outdated(&mut self, now: Time, files: &mut dyn Files, parcels: u64, may_reread: bool) -> bool {
+        if std::mem::take(&mut self.is_set_aside)
+            && !survey::lengths(files).is_ok_and(|it| it == self.lengths)
+        {
+            return true;
+        }
+        let is_due = may_reread && self.tried_at.is_some_and(|it| now >= it + DISK_RETRY_INTERVAL);
+        self.tried_at = if is_due { Some(now) } else { self.tried_at };
+        (may_reread && self.parcels != parcels) || (is_due && self.survey.can_read_further(files))
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Errands {
     /// A later one takes its place.
     pending: Option<Errand>,
     count: u64,
     attends_until: Time,
-    /// How many parcels had been written when it began, and when it ended if it has.
-    survey: Option<(Survey, u64, Option<Time>)>,
+    reading: Option<Reading>,
     pub outcome: Option<Arc<Outcome>>,
 }
 
@@ -84,22 +110,20 @@ impl Errands {
         if self.pending.is_some() {
             self.attends_until = now + ATTENTION;
         } else if now >= self.attends_until {
-            self.survey = None;
+            self.reading.take_if(|it| it.parcels != parcels);
+            self.reading.iter_mut().for_each(|it| it.is_set_aside = true);
             return None;
         }
         let may_reread = matches!(self.pending, Some(Errand::Look | Errand::Seal(_)));
-        self.survey.take_if(|(survey, written, ended)| {
-            let is_doubted =
-                survey.has_failed_to_read() && ended.is_some_and(|it| now >= it + DISK_RETRY_INTERVAL);
-            may_reread && (*written != parcels || is_doubted)
-        });
+        self.reading.take_if(|it| it.is_outdated(now, files, parcels, may_reread));
         let is_read = listed.and_then(|()| self.read(now, files, parcels));
         let is_reading = is_read == Ok(false);
         if let Some(errand) = self.pending.take_if(|it| !is_reading || matches!(it, Errand::Look)) {
             let result = is_read.and_then(|_| self.carry_out(now, files, labeller, errand));
-            let holdings = self.survey.as_ref().filter(|it| it.2.is_some()).map(|it| it.0.holdings());
+            let holdings =
+                self.reading.as_ref().filter(|it| it.tried_at.is_some()).map(|it| it.survey.holdings());
             let stock = labeller.label().map(|label| Arc::new(label.stock(holdings)));
-            self.survey.take_if(|_| result.is_err());
+            self.reading.take_if(|_| result.is_err());
             self.outcome = Some(Arc::new(Outcome { number: self.count, stock, result }));
             // A load takes long, and the next step's clock will show that.
             return Some(now);
@@ -109,12 +133,13 @@ impl Errands {
 
     /// Returns whether it has read all the files.
     fn read(&mut self, now: Time, files: &mut dyn Files, parcels: u64) -> Result<bool, String> {
-        let (survey, _, ended) = match &mut self.survey {
+        let Reading { survey, tried_at: ended, .. } = match &mut self.reading {
             Some(begun) => begun,
             none => {
                 let lengths =
                     survey::lengths(files).map_err(|it| format!("its files cannot be listed: {it}"))?;
-                none.insert((Survey::of(lengths), parcels, None))
+                let survey = Survey::of(lengths.clone());
+                none.insert(Reading { survey, lengths, parcels, tried_at: None, is_set_aside: false })
             }
         };
         if ended.is_none() && !survey.step(files, STEP_BYTES) {
@@ -130,7 +155,7 @@ impl Errands {
         labeller: &mut Labeller,
         errand: Errand,
     ) -> Result<Option<Catalog>, String> {
-        let (survey, ..) = self.survey.as_ref().expect("it has begun to read");
+        let Reading { survey, .. } = self.reading.as_ref().expect("it has begun to read");
         match errand {
             Errand::Look => {}
             Errand::Seal(history) => labeller.seal(now, files, history)?,

@@ -65,6 +65,15 @@ impl Reader {
         Ok(Some(notes))
     }
 
+    /// Passes over the next frame, by the length that it claims.
+    pub fn is_next_but_one_sound(mut self, files: &mut dyn Files) -> bool {
+        let mut length = [0; 4];
+        let has_length = files.read_at(&self.name, self.offset, &mut length).is_ok_and(|count| count == 4);
+        self.offset += FRAME_HEADING_BYTES as u64 + u64::from(u32::from_le_bytes(length));
+        self.heading = self.heading.next();
+        has_length && self.read_frame(files).is_ok()
+    }
+
     /// Returns its size.
     fn read_frame(&mut self, files: &mut dyn Files) -> Result<u64, Flaw> {
         let (mut heading, start) = ([0; FRAME_HEADING_BYTES], self.offset + FRAME_HEADING_BYTES as u64);

@@ -29,6 +29,16 @@ pub struct Survey {
     reader: Option<Reader>,
     /// A run may end in the middle of a frame, since the power has failed. That is damage only if the run goes on.
     torn: Option<(u64, Flaw)>,
+    /// The files that it has not read to the end.
+    halts: BTreeMap<u64, Halt>,
+}
+
+/// Where the reading of a file has ended.
+#[derive(Debug)]
+struct Halt {
+    length: u64,
+    /// The offset and the heading of that frame, unless it is the file's own heading.
+    frame: Option<(u64, Heading)>,
 }
 
 #[derive(Debug)]
@@ -75,7 +85,10 @@ impl Survey {
             Err(flaw @ Flaw::Unsound(_)) => self.torn = self.torn.take().or(Some((number, flaw))),
             Err(flaw) => _ = self.flaws.insert(number, flaw),
         }
-        self.sound_bytes.insert(number, self.reader.take().map_or(0, |reader| reader.offset));
+        let frame = self.reader.take().map(|reader| (reader.offset, reader.heading));
+        let sound_bytes = frame.map_or(0, |(offset, _)| offset);
+        self.sound_bytes.insert(number, sound_bytes);
+        self.halts.extend((sound_bytes < length).then_some((number, Halt { length, frame })));
         self.unread.remove(&number);
         true
     }
@@ -146,9 +159,35 @@ impl Survey {
         self.origins().into_iter().map(holding).collect()
     }
 
-    /// Whether the disk has refused to read a file. That may pass.
-    pub(super) fn has_failed_to_read(&self) -> bool {
-        self.flaws.values().any(|flaw| matches!(flaw, Flaw::Unreadable(_)))
+    /// Tries only the frames that the disk has refused to read, and returns whether that has passed for any.
+    pub(super) fn can_read_further(&self, files: &mut dyn Files) -> bool {
+        let is_refusal = |flaw: Option<&Flaw>| matches!(flaw, Some(Flaw::Unreadable(_)));
+        self.flaws.iter().filter(|(_, flaw)| is_refusal(Some(flaw))).any(|(number, _)| {
+            let flaw = match self.halts.get(number) {
+                Some(&Halt { length, frame: Some(at) }) => {
+                    Reader::reopen(*number, length, at).next(files).err()
+                }
+                halt => Reader::open(files, *number, halt.map_or(0, |it| it.length)).err(),
+            };
+            !is_refusal(flaw.as_ref())
+        })
+    }
+
+    /// A sentence for each file that is damaged, though a recovery takes it to be only torn. Either a sound frame follows the
+    /// bad one, or the log then ends before the `durable` cut that its label names.
+    pub fn damaged_ends(&self, files: &mut dyn Files, durable: Option<(Origin, CutNumber)>) -> Vec<String> {
+        let last_reached = |origin| self.reaches(origin).iter().map(|it| it.last).max();
+        let missed = durable.filter(|&(origin, cut)| last_reached(origin).is_some_and(|last| last < cut));
+        let last_file = self.sound_bytes.keys().last();
+        let judge = |(number, &Halt { length, frame }): (&u64, &Halt)| {
+            let flaw = describe(*number, &Flaw::Unsound(frame.map_or(0, |(offset, _)| offset)));
+            if frame.is_some_and(|at| Reader::reopen(*number, length, at).is_next_but_one_sound(files)) {
+                return Some(format!("{flaw}, though a sound frame follows"));
+            }
+            let (_, cut) = missed.filter(|_| Some(number) == last_file)?;
+            Some(format!("{flaw}, before cut {cut}, which was durable"))
+        };
+        self.halts.iter().filter(|(number, _)| !self.flaws.contains_key(number)).filter_map(judge).collect()
     }
 
     /// A sentence for each file that is damaged. A frame that was cut short at the end of its run is no damage.
