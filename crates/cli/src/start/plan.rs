@@ -33,6 +33,8 @@ const ENDING_TIMEOUT: Duration = Duration::from_secs(20);
 const REACHING_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const LAST_WORDS_BYTES: u64 = 2000;
+/// Format 1 began without these, and its first readers would pass them to a node that refuses them.
+const NEWER_OPTIONS: [&str; 2] = ["redo", "wait-for-all"];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
@@ -50,6 +52,9 @@ pub struct Plan {
     pub port: u16,
     /// Those of the node's options that were given, by name.
     options: BTreeMap<String, String>,
+    /// In the file, the [`NEWER_OPTIONS`] stand here instead.
+    #[serde(default)]
+    newer_options: BTreeMap<String, String>,
     #[serde(skip)]
     earlier_options: BTreeMap<String, String>,
 }
@@ -100,6 +105,7 @@ impl Plan {
             address,
             port,
             options: earlier.iter().flat_map(|it| it.options.clone()).chain(given_options()).collect(),
+            newer_options: BTreeMap::new(),
             earlier_options: earlier.iter().flat_map(|it| it.options.clone()).collect(),
         };
         // The same command as before means the same cluster, though none of the machines that it names may be left.
@@ -157,19 +163,23 @@ impl Plan {
     pub fn read(data: &Path) -> Result<Option<Plan>> {
         let path = data.join("start/plan.json");
         let read = || {
-            let plan: Plan = match fs::read(&path) {
+            let mut plan: Plan = match fs::read(&path) {
                 Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
                 bytes => serde_json::from_slice(&bytes?)?,
             };
             ensure!(plan.format == Plan::FORMAT, "it is in format {}, of a later build", plan.format);
             plan.cluster.parse::<ClusterName>()?;
+            plan.options.append(&mut plan.newer_options);
             Ok(Some(Plan { data: data.into(), ..plan }))
         };
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
     pub fn write(&self) -> Result<()> {
-        Ok(write_private(&self.folder().join("plan.json"), &serde_json::to_string_pretty(self)?)?)
+        let is_newer = |(name, _): &(String, _)| NEWER_OPTIONS.contains(&name.as_str());
+        let (newer_options, options) = self.options.clone().into_iter().partition(is_newer);
+        let stored = Plan { options, newer_options, ..self.clone() };
+        Ok(write_private(&self.folder().join("plan.json"), &serde_json::to_string_pretty(&stored)?)?)
     }
 
     /// After a start that has failed, since one of them may be why.
@@ -394,6 +404,36 @@ fn retry<T, E>(timeout: Duration, mut attempt: impl FnMut() -> Result<T, E>) -> 
         match attempt() {
             Err(_) if started.elapsed() < timeout => std::thread::sleep(RETRY_INTERVAL),
             last => return last,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::{Value, json};
+
+    #[test]
+    fn options_that_the_first_readers_of_the_format_lack_are_remembered_out_of_their_way() {
+        let data = tempfile::tempdir().unwrap();
+        let path = data.path().join("start/plan.json");
+        let released = json!({
+            "format": 1, "cluster": "farline://10.0.0.1:7401/lab", "fingerprint": null, "is_founding": false,
+            "is_first": true, "address": "10.0.0.1", "port": 7400,
+            "options": { "nodes": "3", "redo": "off", "wait-for-all": "false" },
+        });
+        fs::create_dir(data.path().join("start"))
+            .and_then(|()| fs::write(&path, released.to_string()))
+            .unwrap();
+        for _ in 0..2 {
+            let plan = Plan::read(data.path()).unwrap().unwrap();
+            assert_eq!(
+                Vec::from_iter(plan.node_options()),
+                ["--nodes=3", "--redo=off", "--wait-for-all=false"]
+            );
+            plan.write().unwrap();
+            let stored: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+            assert_eq!(stored["options"], json!({ "nodes": "3" }));
         }
     }
 }
