@@ -139,19 +139,41 @@ try_to_stop() {
 }
 
 # A machine that is lost meanwhile may fail one attempt. A signal only asks for the save that is under way.
+stop() {
+  local attempts=0
+  until is_stopped; do
+    if ! is_running "${node_steps[@]}" || ((++attempts > 3)); then
+      ! is_stopped || break
+      cat "$folder/stop.log" >&2
+      fail "the tables were not saved; any earlier checkpoint is in $folder/data"
+    elif try_to_stop; then
+      break
+    fi
+    # A stop is refused while the nodes are ending for another, and the supervisors speak only after that.
+    for _ in {1..25}; do is_stopped || sleep 0.2 || true; done
+  done
+}
+is_only_in_logs() { grep -q 'its redo logs have every update' "$folder/stop.out"; }
+
 : >"$folder/stop.log"
-attempts=0
-until is_stopped; do
-  if ! is_running "${node_steps[@]}" || ((++attempts > 3)); then
-    ! is_stopped || break
-    cat "$folder/stop.log" >&2
-    fail "the tables were not saved; any earlier checkpoint is in $folder/data"
-  elif try_to_stop; then
-    break
-  fi
-  # A stop is refused while the nodes are ending for another, and the supervisors speak only after that.
-  for _ in {1..25}; do is_stopped || sleep 0.2 || true; done
-done
+stop
+# Somebody else's plain stop has left the tables on machines that are about to be given back.
+if is_only_in_logs; then
+  echo "farline.sbatch: the nodes are started again from their redo logs, to save a checkpoint" >&2 || true
+  while is_running "${node_steps[@]}"; do sleep 0.2 || true; done
+  for machine in "${machines[@]}"; do
+    mv "$folder/farline-$machine.log"{,.1}
+    start "$machine"
+  done
+  began=$SECONDS
+  until farline status >"$folder/status.log" 2>&1; do
+    ((SECONDS < began + ${FARLINE_STOP_SECONDS:-600})) ||
+      fail "the tables are only in the machines' redo logs. $(cat "$folder/status.log")"
+    sleep 1 || true
+  done
+  stop
+  ! is_only_in_logs || fail "the tables are only in the machines' redo logs"
+fi
 if grep -q 'is confirmed' "$folder/stop.out"; then
   # Somebody else's stop has told only them its name. Names rise with time.
   printf '%s\n' "$folder"/data/*/checkpoint-*/confirmed | sed -E 's|.*/checkpoint-(.*)/confirmed|\1|' | sort | tail -1 >"$folder/checkpoint"

@@ -19,5 +19,6 @@ mod stalls;
 mod status;
 mod top;
 mod trailing;
+mod units;
 mod values;
 mod writers;
