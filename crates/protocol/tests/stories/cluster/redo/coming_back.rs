@@ -1,5 +1,7 @@
 //! The cluster comes back from its disks (P10 to P14).
 
+mod reading;
+
 use super::super::whole_records::crash_and_salvage;
 use super::*;
 use farline_protocol::client::ClientEngine;

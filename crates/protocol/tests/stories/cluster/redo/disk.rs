@@ -16,6 +16,9 @@ pub struct Disk {
     /// What the log's files may take in all.
     pub room_bytes: Option<usize>,
     pub is_on_a_server: bool,
+    /// The file and the offset of one that cannot be read.
+    pub bad_byte: Option<(String, u64)>,
+    pub read_bytes: usize,
 }
 
 pub fn is_log(name: &str) -> bool {
@@ -78,7 +81,12 @@ impl Files for Disk {
     }
 
     fn read_at(&mut self, name: &str, offset: u64, bytes: &mut [u8]) -> io::Result<usize> {
+        let span = offset..offset + bytes.len() as u64;
+        if self.bad_byte.as_ref().is_some_and(|(file, at)| file == name && span.contains(at)) {
+            return Err(io::Error::other("the sector is bad"));
+        }
         io::Read::read(&mut self.file(name)?.get(offset as usize..).unwrap_or_default(), bytes)
+            .inspect(|count| self.read_bytes += count)
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
