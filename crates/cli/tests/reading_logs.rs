@@ -54,7 +54,7 @@ fn damage_near_the_end_of_a_log_does_not_pass_for_a_torn_write() {
         fs::write(path, bytes).unwrap();
         let output = verify().output().unwrap();
         fs::write(path, whole).unwrap();
-        (!output.status.success()).then(|| String::from_utf8(output.stdout).unwrap()).unwrap_or_default()
+        if output.status.success() { String::new() } else { String::from_utf8(output.stdout).unwrap() }
     };
     assert_eq!(faults_after(&log, &|bytes| bytes.extend([200, 0, 0, 0, 1, 2, 3])), "", "it is only torn");
     assert!(faults_after(&log, &|bytes| bytes[early - 1] ^= 1).contains("a sound frame follows"));

@@ -144,6 +144,11 @@ impl Plan {
             );
             return Ok(None);
         };
+        if let Some(warning) =
+            node::warning_of_memory(&plan.data).filter(|_| !plan.options.contains_key("redo"))
+        {
+            eprintln!("{warning}");
+        }
         plan.await_ports()?;
         plan.settle_secret(join.is_some(), to_join)?;
         if plan.cluster().is_guarded() && !etcd_member::has_data(&plan) && !plan.is_founding {

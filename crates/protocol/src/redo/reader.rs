@@ -66,7 +66,7 @@ impl Reader {
     }
 
     /// Passes over the next frame, by the length that it claims.
-    pub fn is_next_but_one_sound(mut self, files: &mut dyn Files) -> bool {
+    pub fn finds_sound_frame_after_next(mut self, files: &mut dyn Files) -> bool {
         let mut length = [0; 4];
         let has_length = files.read_at(&self.name, self.offset, &mut length).is_ok_and(|count| count == 4);
         self.offset += FRAME_HEADING_BYTES as u64 + u64::from(u32::from_le_bytes(length));

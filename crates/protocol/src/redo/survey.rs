@@ -181,7 +181,8 @@ impl Survey {
         let last_file = self.sound_bytes.keys().last();
         let judge = |(number, &Halt { length, frame }): (&u64, &Halt)| {
             let flaw = describe(*number, &Flaw::Unsound(frame.map_or(0, |(offset, _)| offset)));
-            if frame.is_some_and(|at| Reader::reopen(*number, length, at).is_next_but_one_sound(files)) {
+            if frame.is_some_and(|at| Reader::reopen(*number, length, at).finds_sound_frame_after_next(files))
+            {
                 return Some(format!("{flaw}, though a sound frame follows"));
             }
             let (_, cut) = missed.filter(|_| Some(number) == last_file)?;
