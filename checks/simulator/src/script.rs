@@ -24,6 +24,11 @@ impl World {
             return Ok(());
         }
         self.recover()?;
+        self.judge_workers()
+    }
+
+    /// For when the workers have done all that they will.
+    pub fn judge_workers(&mut self) -> Result<(), Violation> {
         // Only now is it known which of the stops had no other fault near them.
         self.watch.enter_stops(&mut self.history);
         self.workload.trading.as_ref().map_or(Ok(()), |trading| trading.trades.check())

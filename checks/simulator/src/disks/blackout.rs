@@ -32,7 +32,10 @@ impl World {
         disks.try_disks(map, &mut self.stage.diary)?;
         let struck =
             BTreeSet::from_iter(disks.faulty.keys().chain(disks.left_out.keys()).map(|&it| machine_of(it)));
-        if struck.len() >= COPIES || !self.config_store.is_in_order() {
+        let is_in_order = self.config_store.is_in_order();
+        // Crashes that leave no member are a power cut already, and the nodes may come back from it.
+        let has_ended = map.members.iter().all(|it| self.hosts.values().all(|host| host.member.id != it.id));
+        if struck.len() >= COPIES || !(is_in_order || has_ended) {
             self.stage.diary.count("comeback: not tried, after too many faults");
             return Ok(());
         }
@@ -40,6 +43,9 @@ impl World {
         self.darkness = Some(Darkness { struck, struck_at: disks.truth.highest, ..Darkness::default() });
         for id in Vec::from_iter(std::mem::take(&mut self.workers).into_keys()) {
             self.network.bury(&mut self.stage, id, Farewell::Reset);
+        }
+        if !is_in_order {
+            return self.follow_comeback_after_crashes();
         }
         for (index, cut) in cuts.iter().enumerate() {
             self.stage.tell(Detail::Faults, format_args!("{cut:?}"));
@@ -53,6 +59,24 @@ impl World {
                 }
             }
         }
+        self.end_blackout()
+    }
+
+    /// The workers' record is judged as at the end of a run with no blackout, and all that was durable must come back.
+    fn follow_comeback_after_crashes(&mut self) -> Result<(), Violation> {
+        self.stage.diary.count("comeback: after crashes that left no member");
+        self.judge_workers()?;
+        let disks = self.disks.as_ref().expect("the run has disks");
+        self.darkness().owed = disks.durable.map(|cut| disks.truth.last_change(cut));
+        // No remedy restarts a node in the dark.
+        for address in self.addresses.clone() {
+            if self.hosts.values().all(|host| host.member.address != address) {
+                self.start_node(address);
+            }
+        }
+        let cluster = self.last_map().cluster;
+        self.await_service(cluster, false, |_| false)?;
+        self.read_and_load(cluster)?;
         self.end_blackout()
     }
 
@@ -301,6 +325,8 @@ impl World {
     /// The cluster must get its three copies back, in memory and on the disks.
     fn end_blackout(&mut self) -> Result<(), Violation> {
         self.clerk().changed.clear();
+        // Only the script says when its faults end, and it may draw one that outlasts the judge's patience.
+        self.run_until(COMEBACK_MAX, |world| world.remedies_due == 0)?;
         self.require("healing", |world| world.remedies_due == 0)?;
         self.require("rebuilding after a power cut", |world| {
             world.is_serving() && world.last_map().short_shards() == 0
