@@ -41,6 +41,12 @@ pub struct ConfigStore {
 }
 
 impl ConfigStore {
+    /// As `farline secret` leaves it. To go back beyond that is to be emptied.
+    pub fn for_founding() -> ConfigStore {
+        let (holds, backups) = (Configuration::for_founding(), vec![Configuration::default()]);
+        ConfigStore { holds, backups, ..ConfigStore::default() }
+    }
+
     pub fn is_reached(&self, paths: &Paths, from: Machine) -> bool {
         self.outages == 0 && paths.reach(from, REGISTER)
     }

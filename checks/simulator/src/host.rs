@@ -58,6 +58,7 @@ impl Host {
             memory_bytes: 32 << 30,
             draining: false,
             waits_for_all,
+            keeps_log: settings.redo.is_some(),
         };
         let id = stage.spawn(machine, Some(memory.clone()));
         network.listen(address, id);

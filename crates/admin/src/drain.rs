@@ -124,6 +124,7 @@ mod tests {
             memory_bytes: 0,
             draining: false,
             waits_for_all: false,
+            keeps_log: false,
         }
     }
 

@@ -59,13 +59,15 @@ pub use farline_protocol::model::durability::{Durability, TroubledDisk};
 #[doc(hidden)]
 pub use farline_protocol::timing::WILL_DELAY;
 pub use jobs::Progress;
+pub use logs::{may_have_saved, sync as sync_unless_stuck};
 pub use recover::{
-    Phase, Prospect, Recover, Recovered, await_comeback, prefer_stops_checkpoint, prospect, recover,
+    Phase, Prospect, Recover, Recovered, await_comeback, is_without_logs, prefer_stops_checkpoint, prospect,
+    recover,
 };
 pub use remnants::PerhapsOld;
 pub use repair::{Repair, StoreState, repair};
 pub use restore::table::{RestoreTable, restore_table};
-pub use restore::{Restore, Restored, begin_empty, restore};
+pub use restore::{Restore, Restored, begin_empty, permit_first_cluster, restore};
 pub use resume::{Awaited, Stage, awaited, stage};
 pub use resumer::Resumer;
 pub use safety::{CheckpointStatus, Outage};

@@ -1,11 +1,12 @@
 //! Waits for the redo logs on behalf of a command that can do without them.
 
+use crate::Status;
 use crate::jobs::Progress;
 use farline::rpc::Rpc;
 use farline::{Client, Error};
 use farline_protocol::model::durability::Durability;
-use farline_protocol::timing::DISK_LAG_MAX;
-use farline_protocol::wire::message::{Request, Response};
+use farline_protocol::timing::{DISK_LAG_MAX, POLL_INTERVAL};
+use farline_protocol::wire::message::{MENDING, Request, Response};
 
 /// What the sequencer says of the logs, if it answers and there are any.
 pub(crate) fn durability(client: &mut Client) -> Option<Durability> {
@@ -15,19 +16,28 @@ pub(crate) fn durability(client: &mut Client) -> Option<Durability> {
     report.durability.map(|it| *it)
 }
 
-/// Whether anything may have become durable. Under a map that makes no cuts the sequencer does not say.
-pub(crate) fn may_have_a_state(client: &mut Client) -> bool {
-    durability(client).map(|it| it.durable.is_some()).unwrap_or_else(|| {
-        let map = client.description().map.clone();
-        let reports =
-            client.ask_each(map.active().map(|it| (map.members[it.index()].address, Request::Report)));
-        reports.iter().any(|it| matches!(it, Ok(Response::Reported(it)) if it.disk.is_some()))
-    })
+/// Whether the logs may have any state of the cluster, from this history or an earlier one. Only the sequencer can rule that out.
+pub fn may_have_saved(client: &mut Client) -> bool {
+    client.description().map.keeps_logs() && durability(client).is_none_or(|it| it.has_saved)
+}
+
+/// P21: whether the sequencer says that the cluster has come back, and takes no changes yet.
+pub(crate) fn is_mending(status: &Status) -> bool {
+    status.nodes.first().is_some_and(|it| it.activity.stall.as_deref() == Some(MENDING))
+}
+
+/// Waits until a cluster that has come back takes changes. Its sequencer lets them in at the latest when a disk is bad.
+pub(crate) fn await_mending(client: &mut Client) {
+    while client.description().map.has_come_back()
+        && crate::status::survey(client).is_ok_and(|it| is_mending(&it))
+    {
+        std::thread::sleep(POLL_INTERVAL / 4);
+    }
 }
 
 /// As [`Client::sync`], but it gives up once `status` would name the disks that are behind, and at once if that does already.
 /// It then returns what the logs are waiting for. So it returns nothing if they have all, or there are none.
-pub(crate) fn sync(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Option<String> {
+pub fn sync(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Option<String> {
     let holdup = |client: &mut Client| {
         let Durability { holdup, troubled_disks, .. } = durability(client)?;
         let disks = troubled_disks.iter().map(|disk| format!("; {disk}"));

@@ -22,6 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(12);
 /// A refusal may be of the order before, or of a leader that has yet to hear from all the nodes.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(3);
 
+const UNFINISHED: &str =
+    "the recovery has begun, so the nodes may have given up their memory, but it cannot go on";
+
 /// What an operator vouches for.
 #[derive(Clone, Debug, Default)]
 pub struct Recover {
@@ -73,6 +76,12 @@ pub fn prospect(cluster: &str) -> Option<Prospect> {
     any_prospect(cluster).filter(|it| !it.is_without_logs)
 }
 
+/// Whether the stored map's cluster is known to have left nothing in any redo log. Nodes that do not answer show nothing.
+pub fn is_without_logs(cluster: &str) -> bool {
+    stored(cluster).is_ok_and(|it| it.map().is_some_and(|map| !map.keeps_logs()))
+        || any_prospect(cluster).is_some_and(|it| it.phase == Phase::Waiting && it.is_without_logs)
+}
+
 /// As [`any_prospect`], once the nodes have found each other and read their disks.
 pub(crate) fn settled_prospect(cluster: &str) -> Option<Prospect> {
     let started = Instant::now();
@@ -88,16 +97,18 @@ pub(crate) fn settled_prospect(cluster: &str) -> Option<Prospect> {
 
 /// P16: founds a cluster for the checkpoint that a stop has left beside older logs, if every disk is there. Of the nodes' supervisors,
 /// only that of the first does so. It reads the checkpoint before it gives the logs up, and that is then [due](crate::Stage::Due).
-pub fn prefer_stops_checkpoint(cluster: &str, prospect: &Prospect, own: SocketAddr) -> Result<()> {
+/// Returns whether it has.
+pub fn prefer_stops_checkpoint(cluster: &str, prospect: &Prospect, own: Option<SocketAddr>) -> Result<bool> {
     let left = stored(cluster)?.stopped.filter(|it| it.is_in_log).and_then(|it| it.checkpoint);
-    if left.is_some()
+    let is_due = left.is_some()
         && left == prospect.later_checkpoint
         && prospect.missing.is_empty()
-        && prospect.nodes.iter().min() == Some(&own)
-    {
+        && !prospect.is_last_resort
+        && own.is_none_or(|own| prospect.nodes.iter().min() == Some(&own));
+    if is_due {
         restore::replace_logs(cluster, Restore { checkpoint: left, ..Restore::default() })?;
     }
-    Ok(())
+    Ok(is_due)
 }
 
 /// Waits while the cluster is coming back from its redo logs. Returns its tables, if it has come of those and has any.
@@ -106,19 +117,19 @@ pub fn await_comeback(cluster: &str) -> Option<Vec<String>> {
     let stored = loop {
         let stored = stored(cluster).ok()?;
         // The nodes may only just have been started, and have yet to find each other.
-        match prospect(cluster).map(|it| it.phase) {
-            Some(Phase::Reading | Phase::Recovering) => {}
-            phase if (phase.is_some() || stored.awaits_redo_logs()) && started.elapsed() < PATIENCE => {}
+        match prospect(cluster) {
+            Some(it) if it.phase != Phase::Waiting => {}
+            Some(it) if prefer_stops_checkpoint(cluster, &it, None).unwrap_or(false) => return None,
+            found if (found.is_some() || stored.awaits_redo_logs()) && started.elapsed() < PATIENCE => {}
             _ => break stored,
         }
         std::thread::sleep(ASKING_INTERVAL);
     };
-    stored.map().filter(|map| map.has_come_back())?;
+    stored.map().filter(|map| map.has_come_back() && map.keeps_logs())?;
     let mut client =
         Client::connect_with(cluster, Options { timeout: PATIENCE, ..Options::default() }).ok()?;
     let tables = Vec::from_iter(client.tables().ok()?.iter().map(|table| table.name().to_owned()));
-    (!tables.is_empty() && logs::durability(&mut client).is_some() && !resume::is_due(&mut client).ok()?)
-        .then_some(tables)
+    (!tables.is_empty() && !resume::is_due(&mut client).ok()?).then_some(tables)
 }
 
 /// Takes the whole cluster back to the last state that its disks have, and waits until it serves. The members that still
@@ -146,11 +157,12 @@ pub(crate) fn carry_out(
     let is_offered =
         |it: &Prospect| flags.iter().all(|&(flag, is)| it.options.iter().any(|it| it == flag) == is);
     let mut lost = ask(&mut client, first, None).filter(is_offered).and_then(|it| it.recovery_loses);
-    let (mut heard_at, mut refused_at) = (Instant::now(), None);
+    let (mut heard_at, mut refused_at, mut has_begun) = (Instant::now(), None, false);
     loop {
         let stored = stored(cluster)?;
         if stored.map().is_some_and(|map| first.map().is_none_or(|old| old.cluster != map.cluster)) {
-            let client = Client::connect(cluster)?;
+            let mut client = Client::connect(cluster)?;
+            logs::await_mending(&mut client);
             let (nodes, tables) = (client.description().map.members.len(), client.description().tables.len());
             return Ok(Recovered { nodes, tables, lost });
         }
@@ -159,24 +171,29 @@ pub(crate) fn carry_out(
         }
         // The members may yet have set some of their number aside.
         order.outage = stored.outage();
-        match ask(&mut client, &stored, Some(&order)) {
-            Some(Prospect { refusal: Some(refusal), .. }) => {
-                let since = *refused_at.get_or_insert_with(Instant::now);
-                if since.elapsed() > REFUSAL_PATIENCE {
-                    return Err(Error::Failed(format!("nothing was done, since {refusal}")));
-                }
-            }
+        let failure = match ask(&mut client, &stored, Some(&order)) {
+            Some(Prospect { refusal: Some(refusal), .. }) => Some(refusal)
+                .filter(|_| refused_at.get_or_insert_with(Instant::now).elapsed() > REFUSAL_PATIENCE),
             Some(prospect) => {
                 progress(&prospect.reason);
-                (heard_at, refused_at) = (Instant::now(), None);
-                lost = prospect.recovery_loses.filter(|_| prospect.phase == Phase::Recovering).or(lost);
+                let is_recovering = prospect.phase == Phase::Recovering;
+                (heard_at, refused_at, has_begun) = (Instant::now(), None, has_begun || is_recovering);
+                lost = prospect.recovery_loses.filter(|_| is_recovering).or(lost);
+                None
             }
-            None if heard_at.elapsed() > PATIENCE => {
-                return Err(Error::Failed(
-                    "nothing was done, since no node has found the cluster unable to go on".into(),
-                ));
-            }
-            None => {}
+            None => (heard_at.elapsed() > PATIENCE)
+                .then(|| "no node has found the cluster unable to go on".into()),
+        };
+        // The leader would still carry the order out for a while. One that fits no outage takes its place.
+        let withdrawal = Order { outage: !order.outage, ..Order::default() };
+        if let Some(reason) = failure
+            && ask(&mut client, &stored, Some(&withdrawal)).is_none_or(|it| it.phase != Phase::Recovering)
+        {
+            return Err(if has_begun {
+                Error::Partial(format!("{UNFINISHED}, since {reason}"))
+            } else {
+                Error::Failed(format!("nothing was done, since {reason}"))
+            });
         }
         std::thread::sleep(ASKING_INTERVAL);
     }

@@ -4,7 +4,7 @@
 //! restored only while that cluster has never had a table or an operator's restore. So no state is brought back that had a successor.
 
 use crate::restore::{self, bootstrap, read_configuration};
-use crate::{Status, status, surveyed};
+use crate::{Status, logs, status, surveyed};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Options, Result};
 use farline_config::ClusterName;
@@ -23,8 +23,8 @@ const QUIET_TRIES: u32 = 3;
 pub enum Stage {
     /// It waits for its founders, of whom it has so many. The second number is how many were stopped, if they were.
     Founding(usize, Option<usize>),
-    /// A stop has left its records in the redo logs, and this node has none of those.
-    LacksRedoLog,
+    /// It has come back from its redo logs, and takes changes once its records are as safe as before.
+    Mending,
     /// The node has yet to make itself known, or the cluster to take it in.
     Joining,
     /// It does not serve, and this is what its nodes say.
@@ -58,9 +58,9 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
     let (_, configuration) = read_configuration(&mut config_store)?;
     let (founders, stopped) = (&configuration.founders, configuration.stopped.as_ref());
     if configuration.map().is_none() {
-        let enough = stopped
-            .map(|it| it.nodes.max(COPIES))
-            .filter(|&enough| founders.len() >= enough && !configuration.awaits_redo_logs());
+        let may_found = configuration.is_open_to_founders();
+        let enough =
+            stopped.map(|it| it.nodes.max(COPIES)).filter(|&enough| founders.len() >= enough && may_found);
         if enough.is_some() {
             let forerunner = surveyed::forerunner(&configuration);
             bootstrap::await_founders(
@@ -71,14 +71,13 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
                 &mut false,
             )?;
         }
-        let waits = enough.is_none() && founders.iter().any(|founder| founder.address == node);
-        return Ok(if waits && configuration.awaits_redo_logs() {
-            Stage::LacksRedoLog
-        } else if waits {
-            Stage::Founding(founders.len(), stopped.map(|it| it.nodes.max(COPIES)))
-        } else {
-            Stage::Joining
-        });
+        return Ok(
+            if may_found && enough.is_none() && founders.iter().any(|founder| founder.address == node) {
+                Stage::Founding(founders.len(), stopped.map(|it| it.nodes.max(COPIES)))
+            } else {
+                Stage::Joining
+            },
+        );
     }
     let (name, options) =
         (cluster.to_string(), || Options { timeout: SERVICE_TIMEOUT, ..Options::default() });
@@ -99,6 +98,7 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
     }
     Ok(match awaited {
         _ if !status.nodes.iter().any(|it| it.address == node && it.answering) => Stage::Joining,
+        _ if logs::is_mending(&status) => Stage::Mending,
         Some(Awaited { missing_nodes: count @ 1.., .. }) => Stage::Incomplete(count),
         Some(Awaited { checkpoint: Some(checkpoint), failure, .. }) => {
             let is_stuck = configuration

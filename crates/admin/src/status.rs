@@ -445,6 +445,7 @@ mod tests {
                 memory_bytes: 0,
                 draining: false,
                 waits_for_all: false,
+                keeps_log: false,
             }
         });
         let reports = [(active[0].address, report(1)), (active[1].address, second_report)].into();

@@ -79,8 +79,7 @@ fn carry_out(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Stopped> {
     // `farline down` removes a local cluster's logs, and must leave what a stop has saved.
-    let may_keep_logs = !wants_checkpoint && !matches!(name, ClusterName::Directory(_));
-    let may_use_log = may_keep_logs && can_use_log(client)?;
+    let may_use_log = !wants_checkpoint && !matches!(name, ClusterName::Directory(_)) && can_use_log(client)?;
     if let Some(node) = uncounted::list(client)?.diskless_node().filter(|_| !may_use_log) {
         return Err(Error::Invalid(format!("node {node} could save nothing: {NO_DATA_DIRECTORY}")));
     }
@@ -109,26 +108,27 @@ fn carry_out(
         .inspect_err(|_| _ = order(client, StopStep::CallOff))?;
 
     // P16: what `sync` has confirmed is on three disks, so the logs are given up only for a checkpoint that is too.
-    let keeps_logs_too = may_keep_logs
-        && checkpoint.as_ref().is_some_and(|it| it.copies < COPIES)
-        && logs::may_have_a_state(client);
+    let keeps_logs_too =
+        checkpoint.as_ref().is_some_and(|it| it.copies < COPIES) && logs::may_have_saved(client);
+    let replaces_logs = checkpoint.as_ref().filter(|it| it.copies >= COPIES).map(|_| saved);
     observe(Progress { stage: "ending", done_bytes: 0, total_bytes: 0 });
     let handover = crate::etcd::await_handovers(name, &client.description().map);
     let answering = answering_nodes(client)?;
     let description = client.description();
     let ended = description.map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining);
     let bequest = bequest(description, &Vec::from_iter(ended.cloned()), checkpoint.as_ref());
-    let will = draw_up(description, attempt, Bequest { is_in_log: is_in_log || keeps_logs_too, ..bequest });
+    let cluster = (is_in_log || keeps_logs_too).then_some(description.map.cluster);
+    let will = draw_up(description, attempt, Bequest { is_in_log: cluster.is_some(), cluster, ..bequest });
     will::record(client, will.clone());
-    order(client, StopStep::Finish(saved.cut)).map_err(|error| match error {
+    order(client, StopStep::Finish(saved.cut, replaces_logs)).map_err(|error| match error {
         Error::Unknown { .. } => {
             Error::Partial(format!("all was saved, and the nodes may be ending: {error}"))
         }
-        _ => Error::Partial(format!("a checkpoint was taken, but no node was ended: {error}")),
+        _ => Error::Partial(format!("all was saved, but no node was ended: {error}")),
     })?;
     let map = Map::clone(&client.description().map);
     observe(Progress { stage: "leaving", done_bytes: 0, total_bytes: 0 });
-    dismiss(client, name, &map, &answering, Dismissal { attempt, saved })?;
+    dismiss(client, name, &map, &answering, Dismissal { attempt, saved, replaces_logs })?;
     let members = map.members.iter().map(|member| member.address);
     let clearing = clear_map(client, &map, will);
     // No cut has recorded the stop, and a node that has fallen silent may only be cut off.
@@ -181,7 +181,7 @@ fn save(
     } else if is_empty {
         // No checkpoint would show that the logs are older, so only the store would keep them from bringing tables back.
         if let Some(holdup) = logs::sync(client, observe)
-            && logs::durability(client).is_some_and(|it| it.durable.is_some() && it.behind_seconds > 0.0)
+            && logs::may_have_saved(client)
         {
             return Err(Error::Failed(format!(
                 "the redo logs may still have tables that were dropped: {holdup}"
@@ -267,7 +267,13 @@ fn bequest(description: &ClientMetadata, ended: &[Member], checkpoint: Option<&C
     let usual = Map::usual_shards(map.members.len().max(map.most_machines));
     let lacks_room = || ended.is_empty() || bootstrap::require_room(usual, ended, &tables).is_err();
     let shards = Some(map.shards.len() as u16).filter(|&own| own < usual && lacks_room());
-    Bequest { checkpoint: checkpoint.map(|it| it.name.clone()), nodes, shards, is_in_log: false }
+    Bequest {
+        checkpoint: checkpoint.map(|it| it.name.clone()),
+        nodes,
+        shards,
+        is_in_log: false,
+        cluster: None,
+    }
 }
 
 /// The members, and the nodes that have asked to become members, as far as they answer.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use farline::Error;
 use farline::rpc::Rpc;
-use farline_admin::{Admin, Durability};
+use farline_admin::Admin;
 use farline_workers::println;
 
 use crate::arguments::resolve;
@@ -27,22 +27,16 @@ pub struct Arguments {
     node: SocketAddr,
 }
 
-fn is_durable(durability: Option<&Durability>) -> bool {
-    durability.is_some_and(|it| it.durable.is_some())
-}
-
 pub fn run(arguments: Arguments) -> Result<()> {
     exit::explain_any_signal("if the drain has begun it goes on, which `farline status` shows")?;
     let mut client = arguments.cluster.connect()?;
     let address = arguments.node;
-    let before = client.status()?;
-    let (lost_before, mut was_durable) = (before.lost_records, is_durable(before.durability.as_ref()));
+    let lost_before = client.status()?.lost_records;
     client.drain(address)?;
     let bar = progress::bar("{pos}/{len} shards").with_message("draining");
     let (mut most_shards, mut last_busy) = (0, Instant::now());
     loop {
         let status = client.status().map_err(Error::into_partial)?;
-        was_durable |= is_durable(status.durability.as_ref());
         let Some(node) = status.nodes.iter().find(|node| node.address == address) else {
             bar.finish_and_clear();
             // While no node serves, the status is of the map in the store, which the client has yet to hear of.
@@ -50,7 +44,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 client.tables().map_err(Error::into_partial)?;
             }
             // Until the others' disks have all that its own has, its machine must stay.
-            if was_durable {
+            if farline_admin::may_have_saved(&mut client) {
                 sync::wait(&mut client, None).map_err(Error::into_partial)?;
             }
             println!("{address} has left the cluster, which has {} nodes", status.nodes.len());

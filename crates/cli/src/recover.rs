@@ -63,17 +63,31 @@ pub fn explain(prospect: &Prospect, cluster: &str) -> String {
             "`farline salvage --cluster {cluster}` would keep the latest updates, and lose {loses}"
         ));
     }
-    if let Some(loses) = recovery_loses {
-        let options = String::from_iter(options.iter().map(|option| format!(" {option}")));
-        let recover = format!("farline recover --cluster {cluster}{options}");
-        lines.push(match later_checkpoint {
-            Some(name) => format!(
-                "`{recover}` would lose {loses}\nthis gives the logs up, and brings back the last checkpoint:\n  \
-                 farline restore --cluster {cluster} --force --checkpoint {name}{}",
-                if missing.is_empty() { "" } else { " --confirm-ended" }
-            ),
-            None => format!("this goes on without them, and loses {loses}:\n  {recover}"),
-        });
-    }
+    let restore = |options: &str| format!("farline restore --cluster {cluster} {options}");
+    let source = later_checkpoint.as_ref().map_or("--empty".into(), |name| format!("--checkpoint {name}"));
+    let confirming = if missing.is_empty() { "" } else { " --confirm-ended" };
+    let forced = restore(&format!("--force {source}{confirming}"));
+    let recover = format!(
+        "farline recover --cluster {cluster}{}",
+        String::from_iter(options.iter().map(|it| format!(" {it}")))
+    );
+    // A command stands on a line of its own only if it is safe to run as things are.
+    lines.extend(match (recovery_loses, later_checkpoint) {
+        _ if prospect.is_vacant && !prospect.is_last_resort => Some(format!(
+            "the store may have lost its data, so start any other nodes of the cluster, with their disks; if it has no \
+             others, or is new, `{}` founds it",
+            restore(&source)
+        )),
+        _ if prospect.is_last_resort && (recovery_loses.is_some() || prospect.is_vacant) => {
+            let recovering = recovery_loses.as_ref().filter(|_| later_checkpoint.is_none());
+            let way = recovering.map_or(format!("`{forced}` gives them up"), |loses| format!("`{recover}` goes on, and loses {loses}"));
+            Some(format!("the redo logs may be whole, so bring them back; only if they are gone for good, {way}"))
+        }
+        (Some(loses), Some(_)) => Some(format!(
+            "`{recover}` would lose {loses}\nthis gives the logs up, and brings back the last checkpoint:\n  {forced}"
+        )),
+        (Some(loses), None) => Some(format!("this goes on without them, and loses {loses}:\n  {recover}")),
+        (None, _) => None,
+    });
     lines.join("\n")
 }

@@ -68,10 +68,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             .print(&serde_json::json!({"tables": []}), |_| println!("the cluster serves, with no tables"));
     }
     // A script may restore after every start, as it must without a redo log.
-    let is_plain = table.is_none() && checkpoint.is_none() && !force;
+    let is_plain = table.is_none() && checkpoint.is_none() && from.is_empty() && !force;
     if let Some(tables) = is_plain.then(|| farline_admin::await_comeback(&cluster.to_string())).flatten() {
         return reporting.print(&serde_json::json!({"tables": tables}), |_| {
-            println!("no checkpoint was needed, since the redo logs have brought back {}", tables.join(", "))
+            println!("no checkpoint was needed, since the cluster has come back from its redo logs, and has the tables {}", tables.join(", "))
         });
     }
     if let ClusterName::Directory(path) = cluster {

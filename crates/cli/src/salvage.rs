@@ -95,6 +95,12 @@ fn count_losses(cluster: &str, perhaps_old: Vec<PerhapsOld>) -> farline::Result<
         lost_records.entry(table.name().to_owned()).or_insert(0);
     }
     let why_updates_wait = farline_admin::why_updates_wait(&mut client);
+    // Until the logs have the new history, a power cut takes the cluster back to before the salvage.
+    let holdup =
+        why_updates_wait.clone().or_else(|| farline_admin::sync_unless_stuck(&mut client, &mut |_| {}));
+    if let Some(holdup) = holdup.filter(|_| farline_admin::may_have_saved(&mut client)) {
+        eprintln!("farline: a power cut may undo the salvage until `farline sync` has succeeded: {holdup}");
+    }
     Ok(Salvaged { lost_records, perhaps_old, takes_updates: why_updates_wait.is_none(), why_updates_wait })
 }
 

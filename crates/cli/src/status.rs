@@ -27,6 +27,9 @@ struct Report {
     runs: Vec<Standing>,
     /// What the tables wait for, if they are due back from a checkpoint.
     awaited: Option<Awaited>,
+    /// Whether an outage can only be mended from checkpoints.
+    #[serde(skip)]
+    is_without_logs: bool,
     /// How it stands with coming back from the redo logs, if it needs to.
     #[serde(skip_serializing_if = "Option::is_none")]
     recovery: Option<Prospect>,
@@ -37,12 +40,15 @@ pub fn run(arguments: Reporting) -> Result<()> {
     let (cluster, started) = (arguments.cluster.required()?.to_string(), Instant::now());
     let survey = || farline_admin::status(&cluster, options());
     let store = arguments.cluster.required()?.config_store();
-    let print = |status: Status, runs, awaited, offer: Option<String>| {
+    let print = |status: Status, runs, awaited, offer: Option<String>, serves: bool| {
         let status = Status { etcd: status.etcd.or_else(|| store.health()), ..status };
-        let is_blocked =
-            status.outage.is_some() || status.nodes.iter().any(|it| it.activity.obstacle.is_some());
+        let is_blocked = !serves
+            || status.outage.is_some()
+            || status.nodes.iter().any(|it| it.activity.obstacle.is_some());
         let recovery = is_blocked.then(|| farline_admin::prospect(&cluster)).flatten();
-        arguments.print(&Report { status, runs, awaited, recovery }, |report| {
+        let is_without_logs =
+            recovery.is_none() && status.outage.is_some() && farline_admin::is_without_logs(&cluster);
+        arguments.print(&Report { status, runs, awaited, is_without_logs, recovery }, |report| {
             print_table(report, &cluster, offer.as_deref())
         })
     };
@@ -59,12 +65,14 @@ pub fn run(arguments: Reporting) -> Result<()> {
         if status.outage.as_ref().is_some_and(|it| it.restarted.len() == status.nodes.len())
             && farline_admin::has_served(&cluster)
         {
-            print(status, Vec::new(), None, None)?;
+            print(status, Vec::new(), None, None, false)?;
             bail!("the cluster does not serve, since all its nodes have been restarted");
         }
         let mut client = match arguments.cluster.connect_with(options()) {
             Ok(client) => client,
-            Err(error) => return print(survey().unwrap_or(status), Vec::new(), None, None).and(Err(error)),
+            Err(error) => {
+                return print(survey().unwrap_or(status), Vec::new(), None, None, false).and(Err(error));
+            }
         };
         let is_current = u64::from(client.description().map.epoch.0) == status.epoch;
         if is_current || started.elapsed() > TIMEOUT {
@@ -74,12 +82,16 @@ pub fn run(arguments: Reporting) -> Result<()> {
             let status = if is_current { status } else { survey()? };
             let offer = || safety::offer(&status.checkpoint, &cluster);
             let offer = client.description().tables.is_empty().then(offer).flatten();
-            return print(status, runs, awaited, offer);
+            return print(status, runs, awaited, offer, true);
         }
     }
 }
 
-fn print_table(Report { status, runs, awaited, recovery }: &Report, cluster: &str, offer: Option<&str>) {
+fn print_table(
+    Report { status, runs, awaited, is_without_logs, recovery }: &Report,
+    cluster: &str,
+    offer: Option<&str>,
+) {
     let health = match status.short_shards {
         0 => "every shard has three complete replicas".to_owned(),
         short => format!("{short} shards have fewer than three complete replicas"),
@@ -107,6 +119,10 @@ fn print_table(Report { status, runs, awaited, recovery }: &Report, cluster: &st
     safety::describe(&status.checkpoint).iter().for_each(|line| println!("checkpoints: {line}"));
     if let Some(prospect) = recovery {
         println!("{}", recover::explain(prospect, cluster));
+    } else if status.outage.is_some() && !is_without_logs {
+        println!(
+            "nodes have been restarted, and have yet to find what the redo logs have, so ask again in a moment"
+        );
     } else if let Some(outage) = &status.outage {
         println!("{}", safety::explain(outage, &status.checkpoint, cluster));
     } else if let Some(awaited) = awaited {

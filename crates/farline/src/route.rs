@@ -79,6 +79,7 @@ mod tests {
             network: 0,
             draining: false,
             waits_for_all: false,
+            keeps_log: false,
             id: NodeId(port.into()),
             address: ([127, 0, 0, 1], port).into(),
             machine: machine.into(),

@@ -10,7 +10,7 @@ use crate::map_note::MapNote;
 use crate::metrics::Metrics;
 use crate::packets::PacketCounter;
 use crate::prefaulter::Prefaulter;
-use crate::redo::{RedoLog, pass_over_unused_log};
+use crate::redo::{RedoLog, note_use};
 use crate::termination::Termination;
 use crate::thread_pool::Threads;
 use crate::trailing_log::TrailingLog;
@@ -96,7 +96,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let redo = options.redo.is_some().then(|| budget.take_queue());
     let mut settings = Settings { founders, log_bytes: budget.log_bytes, redo, ..Settings::default() }
         .with_history(budget.history_bytes);
-    settings.may_have_forerunner = !is_brand_new(&options.cluster);
+    // Only etcd is brought back from snapshots, which may have a permit that has since been spent.
+    settings.may_have_forerunner = matches!(options.cluster, ClusterName::Etcd { .. });
     let generation = Generation::of_this_machine().unwrap_or_else(|error| {
         tracing::warn!("this node cannot tell if its machine is copied: {error}");
         None
@@ -113,8 +114,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     settings.checkpoints =
         options.data.as_deref().map(crate::checkpoint_store::marked_checkpoints).unwrap_or_default();
     let waker = Waker::new()?;
-    settings.unused_log =
-        options.data.as_deref().and_then(|data| pass_over_unused_log(data, options.redo.as_deref()));
+    options.data.iter().try_for_each(|data| note_use(data, options.redo.as_deref()))?;
     let start_log = |(path, sizes)| {
         RedoLog::start(path, options.data.as_deref(), Writer::new(sizes, DiskId(id.0)), waker.clone())
     };
@@ -135,6 +135,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         network: if claim.is_ok() { Presence::network() } else { 0 },
         draining: false,
         waits_for_all: options.waits_for_all,
+        keeps_log: redo_log.is_some(),
         memory_bytes: budget.memory_bytes,
     };
     let _presence = Presence::show(me.id.0).context("cannot show this machine that the node runs")?;
@@ -205,12 +206,6 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         responses_in_turn: 0,
     };
     host.serve()
-}
-
-/// Whether the cluster's directory was made for this very start, which then need not wait for any that it has forgotten.
-fn is_brand_new(cluster: &ClusterName) -> bool {
-    let age = || cluster.secret_path().ok()?.metadata().ok()?.modified().ok()?.elapsed().ok();
-    matches!(cluster, ClusterName::Directory(_)) && age().is_some_and(|age| age < Duration::from_secs(1))
 }
 
 /// Those that the node itself may reach over bridges. While a machine can be spared, one end of a link that is down

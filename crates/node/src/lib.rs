@@ -33,5 +33,5 @@ pub use host::{Options, run};
 pub use log_queue::LogQueue;
 pub use medium::Medium;
 pub use predecessor::listen;
-pub use redo::{HeldFiles, REDO_FOLDER, RedoDirectory, UnusedLog};
+pub use redo::{HeldFiles, REDO_FOLDER, RedoDirectory, UnusedLog, forget_last_redo};
 pub use termination::Termination;

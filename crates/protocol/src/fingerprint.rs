@@ -200,6 +200,7 @@ pub fn member() -> Member {
         memory_bytes: 1 << 30,
         draining: false,
         waits_for_all: false,
+        keeps_log: false,
     }
 }
 

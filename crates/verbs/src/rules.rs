@@ -136,6 +136,16 @@ pub enum Rule {
     P13,
     /// A salvage begins a history.
     P14,
+    /// A disk gives records up only for a state that contains them, or at an operator's word.
+    P18,
+    /// A log that a checkpoint has replaced says so itself.
+    P19,
+    /// A stop names the cluster whose logs count.
+    P20,
+    /// A cluster that has come back takes changes only once they are safe.
+    P21,
+    /// An empty cluster takes a permit.
+    P22,
     /// Every update of a group's member depends on the guard of its generation.
     G1,
     /// A writer that joins again sends no update whose guard has gone.
@@ -178,8 +188,8 @@ mod sabotage {
         let rules = [
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11,
             C12, D2, E9, D1, D4, D5, D8, E8, E1, E2, E3, E4, E5, E6, E7, E10, E11, E12, E13, E14, L1, L2, L3,
-            L4, L5, B1, B2, B3, B4, B5, B6, B7, B8, P5, P6, P7, P8, P9, P10, P11, P12, P13, P14, G1, G2, G3,
-            G4, S1, S2, S3, S4,
+            L4, L5, B1, B2, B3, B4, B5, B6, B7, B8, P5, P6, P7, P8, P9, P10, P11, P12, P13, P14, P18, P19,
+            P20, P21, P22, G1, G2, G3, G4, S1, S2, S3, S4,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

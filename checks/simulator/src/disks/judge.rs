@@ -7,7 +7,6 @@ use super::truth::{Truth, places};
 use crate::Violation;
 use crate::audit::held;
 use crate::dice::Dice;
-use farline_protocol::model::history::History;
 use farline_protocol::model::ids::{CutNumber, ShardId};
 use farline_protocol::model::reach::{CATALOG, Origin, Reach};
 use farline_protocol::model::receipt::{DiskId, Receipt};
@@ -34,13 +33,7 @@ impl Found {
         let survey = redo::survey(&mut platter).expect("a platter by itself never fails");
         let reaches = survey.reaches(origin);
         let label = Label::read(&mut platter).ok();
-        let blank = || Label {
-            disk: DiskId(0),
-            seal: History::FIRST,
-            receipt: None,
-            holders: Vec::new(),
-            is_passed_over: false,
-        };
+        let blank = || Label::blank(DiskId(0));
         let stock = label.clone().unwrap_or_else(blank).stock(Some(survey.holdings()));
         Found { address, label, platter, survey, stock, reaches }
     }

@@ -145,7 +145,7 @@ mod tests {
     ) -> Platter {
         let diary = &mut Diary::default();
         let mut session = Session { platter, condition, dice, diary, calls: 0, syncs: 0, halfway: None };
-        labeller.offer(receipt(carrier));
+        labeller.offer(receipt(carrier), Vec::new());
         labeller.step(Time::from_secs(10 * carrier), &mut session);
         session.halfway.unwrap_or_else(|| session.platter.clone())
     }

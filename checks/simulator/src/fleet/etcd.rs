@@ -134,7 +134,7 @@ fn carry(
 
 impl Etcd {
     pub fn new(budget_percent: u32) -> Etcd {
-        Etcd { budget_percent, ..Etcd::default() }
+        Etcd { budget_percent, holds: Configuration::for_founding(), ..Etcd::default() }
     }
 
     fn processor_time(&self, per_kilobyte: Duration, bytes: usize) -> Duration {

@@ -84,12 +84,12 @@ impl ClusterDirectory {
              ends them at once and keeps what their redo logs have"
         );
 
-        // The checkpoints stay, and so does the store's word on which of them is the last, and on which logs are outdated.
+        // The checkpoints stay, and so does the store's word on which of them is the last, and on whose logs count.
         let store = || ClusterName::Directory(self.path.clone()).config_store();
         let _there_may_be_no_store = crate::carry_out_will(&ClusterName::Directory(self.path.clone()));
-        let Configuration { stopped, opened, given_up, .. } =
-            read_configuration(&mut store()).unwrap_or_default().1;
-        let stopped = stopped.filter(|it| opened.is_none() && !it.is_in_log);
+        // P22: a store that has gone from beside its secret permits nothing. Another build's leaves the logs to speak for themselves.
+        let earlier = read_configuration(&mut store()).ok().filter(|_| self.identity().is_some());
+        let next = earlier.map_or_else(Configuration::for_founding, |(_, it)| it.without_nodes());
         if marked {
             self.remove_contents()?;
         } else {
@@ -97,9 +97,7 @@ impl ClusterDirectory {
         }
         record_place(&self.path)?;
         ClusterName::Directory(self.path.clone()).create_secret()?;
-        if stopped.is_some() || !given_up.is_empty() {
-            swap(&mut store(), None, &Configuration { stopped, given_up, ..Configuration::default() })?;
-        }
+        swap(&mut store(), None, &next)?;
         // A directory that was there before may be open to others.
         for folder in [LOGS, PROCESSES] {
             DirBuilder::new().recursive(true).mode(0o700).create(self.path.join(folder))?;
@@ -235,6 +233,9 @@ impl ClusterDirectory {
         let stopped = self.stop_processes()?;
         self.remove_contents()?;
         self.dispose_of_logs(logs, &spent)?;
+        if logs != Fate::Stay {
+            self.data_directories()?.iter().try_for_each(|it| farline_node::forget_last_redo(it))?;
+        }
         if logs != Fate::Discarded && !self.checkpoints()?.is_empty() {
             return Ok(Some(stopped));
         }

@@ -299,7 +299,13 @@ impl LocalCluster {
         let mut timeout = Duration::from_millis(500);
         loop {
             let options = farline::Options { timeout, ..Default::default() };
-            let Err(error) = farline::Client::connect_with(&self.name, options) else { return Ok(None) };
+            let error = match farline::Client::connect_with(&self.name, options) {
+                Ok(mut client) => {
+                    crate::logs::await_mending(&mut client);
+                    return Ok(None);
+                }
+                Err(error) => error,
+            };
             if let Some(number) = self.ended_node() {
                 let failure = self.failure_of(number);
                 // The error tells of it, so it is not reported again.
@@ -314,7 +320,9 @@ impl LocalCluster {
                 Some(prospect)
                     if last_reason.as_ref() == Some(&prospect.reason) && timeout > OPERATOR_AFTER =>
                 {
-                    return Ok(Some(prospect));
+                    if !crate::prefer_stops_checkpoint(&self.name, &prospect, None).unwrap_or(false) {
+                        return Ok(Some(prospect));
+                    }
                 }
                 prospect => last_reason = prospect.map(|it| it.reason),
             }

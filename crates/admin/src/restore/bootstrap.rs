@@ -3,7 +3,7 @@
 use crate::surveyed::{ANOTHER_CLUSTER, Surveyed};
 use farline::rpc::draw_random;
 use farline::{Error, Result};
-use farline_config::{ConfigStore, Version};
+use farline_config::{ClusterName, ConfigStore, Version};
 use farline_protocol::map::{Configuration, Map, Member};
 use farline_protocol::model::ids::Epoch;
 use farline_protocol::model::table::TableSpec;
@@ -32,6 +32,31 @@ pub fn swap(
     Ok(config_store.swap_sealed(version, &configuration.to_stored()).map_err(failed)?.is_some())
 }
 
+/// P22: lets the nodes found the first cluster of a new secret. It does nothing if the store knows of any earlier one.
+pub fn permit_first_cluster(cluster: &ClusterName) -> Result<()> {
+    let permit = |stored: &mut Configuration| {
+        if stored.stopped.is_none() {
+            stored.permit_founding();
+        }
+        Ok(())
+    };
+    Surveyed::Succession(None).amend(&mut cluster.config_store(), &mut false, permit).map(drop)
+}
+
+/// P22: lets the nodes found a cluster for a restore, in the place that the `forerunner` has left.
+pub fn permit_for_restore(
+    config_store: &mut ConfigStore,
+    forerunner: Option<u64>,
+    has_changed: &mut bool,
+) -> Result<()> {
+    let permit = |stored: &mut Configuration| {
+        stored.is_for_restore |= stored.opened.is_none() && !stored.may_found;
+        stored.permit_founding();
+        Ok(())
+    };
+    Surveyed::Succession(forerunner).amend(config_store, has_changed, permit).map(drop)
+}
+
 /// Whether `founders` would have room for `tables` in so many shards. A table takes a slot in each.
 pub fn require_room(shards: u16, founders: &[Member], tables: &[TableSpec]) -> Result<(), Rejection> {
     would_take_restore(
@@ -52,7 +77,7 @@ pub fn await_founders(
     let started = Instant::now();
     loop {
         let stored = Surveyed::Succession(forerunner).amend(config_store, has_changed, |stored| {
-            if stored.opened.is_none() && enough.is_some_and(|enough| stored.founders.len() >= enough) {
+            if stored.is_open_to_founders() && enough.is_some_and(|enough| stored.founders.len() >= enough) {
                 stored.open_first_map(draw_random());
                 stored.is_for_restore = is_for_restore;
             }

@@ -14,6 +14,7 @@ mod reservation;
 pub(crate) mod sources;
 pub(crate) mod table;
 
+pub use bootstrap::permit_first_cluster;
 pub(crate) use bootstrap::{read_configuration, swap};
 pub use empty::begin_empty;
 
@@ -33,6 +34,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Instant;
+
+const NO_STOP: &str = "the configuration store knows of no stop, so nothing says which checkpoint is the last: name one \
+                       (--checkpoint), as `farline status` does";
 
 /// What to restore, and how.
 #[derive(Clone, Debug, Default)]
@@ -270,6 +274,15 @@ fn serving_cluster(
     }
     if now.awaits_redo_logs() && !restore.force {
         return Err(outage::spare_logs("the last stop has left the records in them"));
+    }
+    if !now.may_found && now.map().is_none() {
+        if needs_checkpoint
+            && restore.checkpoint.is_none()
+            && now.stopped.as_ref().is_none_or(|it| it.checkpoint.is_none())
+        {
+            return Err(Error::Invalid(NO_STOP.into()));
+        }
+        bootstrap::permit_for_restore(&mut config_store, forerunner, has_changed)?;
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
     bootstrap::await_founders(&mut config_store, forerunner, restore.nodes, true, has_changed)?;

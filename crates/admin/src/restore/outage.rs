@@ -29,7 +29,7 @@ pub struct Outage {
     pub resumes_stop: bool,
 }
 
-/// Waits until the cluster serves, or has no map and no logs to come back from, or else its nodes have found each other.
+/// Waits until the cluster serves, or has no map and no logs that could come back, or else its nodes have found each other.
 pub fn find(name: &ClusterName, restore: &Restore) -> Result<Option<Outage>> {
     let (cluster, started) = (name.to_string(), Instant::now());
     let (mut nodes, mut changed, mut reason) = (Vec::new(), started, String::new());
@@ -43,7 +43,8 @@ pub fn find(name: &ClusterName, restore: &Restore) -> Result<Option<Outage>> {
         }
         let is_overdue = started.elapsed() > BOOTSTRAP_TIMEOUT;
         match recover::any_prospect(&cluster) {
-            None if stored.map().is_none() => return Ok(None),
+            None if stored.is_open_to_founders() => return Ok(None),
+            Some(prospect) if prospect.is_vacant => return Ok(None),
             Some(prospect) if prospect.phase == Phase::Waiting => {
                 if nodes != prospect.nodes {
                     (nodes, changed) = (prospect.nodes.clone(), Instant::now());
@@ -52,6 +53,9 @@ pub fn find(name: &ClusterName, restore: &Restore) -> Result<Option<Outage>> {
                 if is_overdue || (are_enough && (prospect.missing.is_empty() || changed.elapsed() > QUIET)) {
                     return Ok(Some(Outage { stored, prospect, resumes_stop: false }));
                 }
+            }
+            None if is_overdue && stored.map().is_none() => {
+                return Err(Error::Failed("no node answers, so nothing was restored".into()));
             }
             prospect if is_overdue => {
                 return Err(Error::Failed(format!(
@@ -128,7 +132,6 @@ impl Outage {
         restore: &Restore,
         nodes: &[Member],
     ) -> Result<Vec<SocketAddr>> {
-        require_no_logs(restore, &self.prospect)?;
         let successor = |old: &Member| nodes.iter().find(|it| it.address == old.address && it.id != old.id);
         let has_ended = |old: &&Member| match successor(old) {
             Some(new) if endings::has_taken_the_place(new, old, restore.confirm_ended) => true,
@@ -139,7 +142,11 @@ impl Outage {
         let addresses = |members: &[&Member]| Vec::from_iter(members.iter().map(|it| it.address));
         let has_twin =
             |old: &&Member| successor(old).is_some() && (!restore.force || Presence::is_shown(old.id.0));
-        if !holders.is_empty() && !restore.confirm_ended && holders.iter().all(has_twin) {
+        let are_twins = holders.iter().all(has_twin);
+        if are_twins {
+            require_no_logs(restore, &self.prospect)?;
+        }
+        if !holders.is_empty() && !restore.confirm_ended && are_twins {
             return Err(Error::Invalid(format!(
                 "the nodes {:?} may still hold records: new ones answer at their addresses, as after a reboot, but \
                  another machine could have those addresses too; {CONFIRM}",

@@ -28,7 +28,6 @@ const ENROLLING_TIMEOUT: Duration = Duration::from_secs(3);
 const NO_QUORUM: &str =
     "the cluster is waiting for more of its machines, since most of etcd's members do not answer";
 const OTHERS_FIRST: &str = "the cluster was not stopped cleanly: start its other machines, and `farline status` then says what to run";
-const LACKS_REDO_LOG: &str = "the last stop has left the records in the redo logs, and this node has found none: they come back when the nodes that have them are started, with the same --redo and --data";
 
 /// A node that is started again may have missed a stop, and so be among the founders of the next cluster.
 pub fn follow(machine: &Machine) {
@@ -63,9 +62,11 @@ fn follow_until_settled(machine: &Machine) {
             // Its node reads its disk, or the cluster comes back from all of them.
             _ if prospect.as_ref().is_some_and(|it| it.phase != Phase::Waiting) => moved = Instant::now(),
             _ if let Some(prospect) = &prospect => {
-                if let Err(error) =
-                    farline_admin::prefer_stops_checkpoint(&cluster.to_string(), prospect, plan.endpoint(0))
-                {
+                if let Err(error) = farline_admin::prefer_stops_checkpoint(
+                    &cluster.to_string(),
+                    prospect,
+                    Some(plan.endpoint(0)),
+                ) {
                     tracing::warn!("the stop's checkpoint has not taken the place of the logs: {error}");
                 }
                 lack = Some(recover::explain(prospect, &cluster.in_full().to_string()))
@@ -85,7 +86,7 @@ fn follow_until_settled(machine: &Machine) {
                 }
                 moved = Instant::now();
             }
-            Ok(Stage::Restoring { is_loading: true }) => moved = Instant::now(),
+            Ok(Stage::Restoring { is_loading: true } | Stage::Mending) => moved = Instant::now(),
             Ok(Stage::Serving { status, is_empty }) if is_seated => {
                 machine.has_served.store(true, Relaxed);
                 return arrive(machine, &serving(plan, &status, is_empty));
@@ -94,12 +95,13 @@ fn follow_until_settled(machine: &Machine) {
                 arrive(machine, &founding(count, plan.founders()));
             }
             Ok(Stage::Founding(count, Some(stopped))) => lack = Some(founding(count, stopped)),
-            Ok(Stage::LacksRedoLog) => lack = Some(LACKS_REDO_LOG.into()),
             Ok(Stage::Incomplete(count)) => {
                 lack = Some(format!("the records come back once {count} more nodes have started"));
             }
             Ok(Stage::Stalled(Status { outage: Some(outage), checkpoint, .. }))
-                if is_seated && farline_admin::has_served(&cluster.to_string()) =>
+                if is_seated
+                    && farline_admin::has_served(&cluster.to_string())
+                    && farline_admin::is_without_logs(&cluster.to_string()) =>
             {
                 let news = safety::explain(&outage, &checkpoint, &cluster.in_full().to_string());
                 arrive(machine, if outage.silent.is_empty() { &news } else { OTHERS_FIRST });

@@ -103,10 +103,12 @@ impl Keeper {
             self.plan.cluster().remember_endpoints(&roll.ledger.superseded_by);
             return self.member.forget().map(|()| false);
         }
-        if self.member.is_solitary()
-            && (roll.voters().count() > 1 || farline_admin::has_served(&self.plan.cluster().to_string()))
-        {
-            self.member.end_solitude()?;
+        // Such an etcd has been made for a new secret, and no cluster has served under it.
+        if self.member.is_solitary() {
+            farline_admin::permit_first_cluster(&self.plan.cluster())?;
+            if roll.voters().count() > 1 || farline_admin::has_served(&self.plan.cluster().to_string()) {
+                self.member.end_solitude()?;
+            }
         }
         self.plan.cluster().remember_endpoints(&roll.endpoints());
         let is_unsettled =

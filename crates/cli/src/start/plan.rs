@@ -316,7 +316,8 @@ impl Plan {
     fn settle_secret(&mut self, is_joining: bool, to_join: Option<&ClusterName>) -> Result<()> {
         let (cluster, path) = (self.cluster().with_mark(None), self.cluster().secret_path()?);
         let is_missing = matches!(cluster.secret(), Err(farline_config::Error::NoSecret(_)));
-        if is_missing && self.is_first && !etcd_member::has_data(self) {
+        let is_made = is_missing && self.is_first && !etcd_member::has_data(self);
+        if is_made {
             let mut secret = [0; 32];
             getrandom::fill(&mut secret).map_err(anyhow::Error::msg)?;
             (self.is_founding, self.fingerprint) = (cluster.is_guarded(), Some(Mark::fingerprint(&secret)));
@@ -344,7 +345,12 @@ impl Plan {
             );
         }
         // One that was mistaken must not stand in the way of the right one.
-        self.check_secret(to_join, is_missing).inspect_err(|_| _ = is_missing.then(|| fs::remove_file(&path)))
+        let permit = || farline_admin::permit_first_cluster(&cluster).map_err(anyhow::Error::from);
+        // An etcd of its own does not run yet, so its keeper does that.
+        let settled = self
+            .check_secret(to_join, is_missing)
+            .and_then(|()| if is_made && !cluster.is_guarded() { permit() } else { Ok(()) });
+        settled.inspect_err(|_| _ = is_missing.then(|| fs::remove_file(&path)))
     }
 
     fn check_secret(&mut self, to_join: Option<&ClusterName>, is_given: bool) -> Result<()> {

@@ -44,7 +44,13 @@ fn what_a_stop_of_the_second_release_has_left_in_the_store_names_its_checkpoint(
     let name = "1799485738931-c672150b0370a469-1-625";
     assert_eq!(
         stored.stopped,
-        Some(Bequest { checkpoint: Some(name.into()), nodes: 5, shards: None, is_in_log: false })
+        Some(Bequest {
+            checkpoint: Some(name.into()),
+            nodes: 5,
+            shards: None,
+            is_in_log: false,
+            cluster: None
+        })
     );
     assert!(stored.is_for_restore);
 }

@@ -150,13 +150,20 @@ impl Lab {
         succeed(&mut self.farline(&format!("up --nodes {nodes} --disorder harsh")))
     }
 
-    /// Kills every node at once, and returns when all have gone. Any redo logs are lost too, so that only checkpoints are left.
+    /// Kills every node at once, and returns when all have gone. Only checkpoints are left: the redo logs are removed, and the
+    /// store's map says that none were kept.
     pub fn cut_power(&self) {
         let pids = self.sandbox.processes();
         pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
         self.sandbox.await_end_of(&pids);
         let disks = fs::read_dir(self.sandbox.path("lab/data")).into_iter().flatten().flatten();
         disks.for_each(|disk| _ = fs::remove_dir_all(disk.path().join("redo")));
+        let mut store = self.name().parse::<ClusterName>().unwrap().config_store();
+        if let Ok(Some((version, bytes))) = store.read() {
+            let unlogged =
+                String::from_utf8(bytes).unwrap().replace(r#""keeps_log":true"#, r#""keeps_log":false"#);
+            store.swap(Some(version), unlogged.as_bytes()).unwrap().expect("no node is left to change it");
+        }
     }
 
     /// What a restore is given for the last confirmed checkpoint.

@@ -76,8 +76,13 @@ fn counts(cluster: &str) -> Vec<u64> {
 
 #[track_caller]
 fn assert_comes_back(lab: &Lab, expected: &[u64]) {
+    assert_comes_back_on(lab, 3, expected);
+}
+
+/// After a checkpoint that is short of copies, the logs stay too, and the next start needs every disk.
+fn assert_comes_back_on(lab: &Lab, nodes: usize, expected: &[u64]) {
     assert_eq!(lab.sandbox.processes(), [0; 0]);
-    lab.up(3);
+    lab.up(nodes);
     succeed(&mut lab.farline("restore"));
     assert_eq!(counts(&lab.name()), expected);
     succeed(&mut lab.farline("update counts 0.count=0"));
@@ -148,7 +153,7 @@ fn the_refusal_outlasts_the_loss_of_the_sequencer_and_a_checkpoint_that_takes_lo
         };
         stop_with(&lab, "confirming", meanwhile).unwrap();
     });
-    assert_comes_back(&lab, &expected);
+    assert_comes_back_on(&lab, 5, &expected);
 }
 
 #[test]
@@ -161,7 +166,7 @@ fn a_member_that_trails_ends_too() {
         let stopped = stop_with(&lab, "ending", || signal(pid, Signal::CONT)).unwrap();
         assert_eq!((stopped.ended, stopped.unreached), (5, vec![]));
     });
-    assert_comes_back(&lab, &expected);
+    assert_comes_back_on(&lab, 5, &expected);
 }
 
 #[test]
@@ -240,7 +245,7 @@ fn once_the_end_is_decided_the_nodes_need_no_command() {
     let (mut client, attempt) = (lab.client(), JobId(1));
     client.command(Command::Stop(attempt, StopStep::Begin)).unwrap();
     let saved: StateId = lab.full_checkpoint().parse().unwrap();
-    client.command(Command::Stop(attempt, StopStep::Finish(saved.cut))).unwrap();
+    client.command(Command::Stop(attempt, StopStep::Finish(saved.cut, None))).unwrap();
     wait_until("all have ended", || lab.sandbox.processes().is_empty());
 }
 

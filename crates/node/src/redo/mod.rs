@@ -2,14 +2,16 @@
 
 mod directory;
 mod held;
+mod last_used;
 mod shelf;
 
 pub use directory::RedoDirectory;
 pub use held::HeldFiles;
+pub use last_used::{forget_last_redo, note_use};
 pub use shelf::UnusedLog;
 
 use anyhow::{Context, Result};
-use farline_protocol::redo::{Feed, Label, Parcel, Report, Writer};
+use farline_protocol::redo::{Feed, Parcel, Report, Writer};
 use farline_transport::Waker;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -17,18 +19,6 @@ use std::time::Instant;
 
 /// Where a redo log is kept within a data directory.
 pub const REDO_FOLDER: &str = "redo";
-
-/// P10: marks any log in the `data` directory that is not the one `in_use`, so that it will not pass for the last.
-/// Returns the cluster whose records that has.
-pub fn pass_over_unused_log(data: &Path, in_use: Option<&Path>) -> Option<u64> {
-    let path = data.join(REDO_FOLDER).canonicalize().ok();
-    let path = path.filter(|path| in_use.and_then(|it| it.canonicalize().ok()).as_ref() != Some(path))?;
-    let marked = RedoDirectory::take(&path, Some(data)).and_then(|mut it| Ok(Label::pass_over(&mut it)?));
-    marked.unwrap_or_else(|error| {
-        tracing::warn!("cannot mark the unused redo log in {}, so remove it: {error:#}", path.display());
-        None
-    })
-}
 
 /// The feed bounds what its parcels take, and there is a report only when something has changed.
 pub struct RedoLog {

@@ -3,7 +3,7 @@
 use super::arrangement::Map;
 use super::configuration::{Configuration, Opened};
 use super::lineage::{GivenUp, with};
-use crate::model::ids::Epoch;
+use crate::model::ids::{CutNumber, Epoch};
 use farline_verbs::rules::Rule;
 use std::sync::Arc;
 
@@ -43,7 +43,7 @@ impl Configuration {
             .given_up
             .iter()
             .rfind(|it| it.cluster == own.map.cluster && !(it.as_unused && has_had_tables));
-        let is_known = |it: &GivenUp| it.cluster == own.map.cluster || own.lineage.given_up.contains(it);
+        let is_known = |it: &GivenUp| it.cluster == own.map.cluster || it.is_among(&own.lineage.given_up);
         match (&self.opened, given_up) {
             (Some(stored), _) if stored.descends_from(&own.map) => Bearing::Follows,
             (Some(stored), _) if own.descends_from(&stored.map) => Bearing::Lacks,
@@ -65,11 +65,12 @@ impl Configuration {
             || self.awaits_history()
     }
 
-    /// The clusters that have been given up, with that of its map.
+    /// The clusters that have been given up, with that of its map. Nothing of that one is released.
     pub(super) fn giving_up(&self, as_unused: bool) -> Vec<GivenUp> {
         match self.map() {
             Some(map) => {
-                with(&self.given_up, GivenUp { cluster: map.cluster, through: self.proposed, as_unused })
+                let (cluster, through, released) = (map.cluster, self.proposed, CutNumber(0));
+                with(&self.given_up, GivenUp { cluster, through, as_unused, released })
             }
             None => self.given_up.clone(),
         }
@@ -80,7 +81,7 @@ impl Configuration {
         let is_own_cluster = self.map().is_some_and(|map| map.cluster == own.map.cluster);
         // The nodes of a cluster that has never served hold nothing, and should join this one.
         let mut given_up = if self.is_unused { self.giving_up(true) } else { self.given_up.clone() };
-        given_up.retain(|it| it.cluster != own.map.cluster && !own.lineage.given_up.contains(it));
+        given_up.retain(|it| it.cluster != own.map.cluster && !it.is_among(&own.lineage.given_up));
         Configuration {
             proposed: self.proposed.max(used).max(own.map.epoch),
             opened: Some(Arc::clone(own)),
@@ -127,6 +128,12 @@ impl Configuration {
         if twins.iter().any(|it| it.map.history >= kept.map.history.max(chosen.history)) {
             chosen = Configuration { displaced: twins, ..chosen }.parted(random);
         }
+        // P18: the others' disks may join it. Nodes that still serve must not take that for an order to end.
+        let maps = self.opened.iter().chain(&self.displaced).map(|it| it.map.cluster);
+        let lost =
+            |cluster| GivenUp { cluster, through: Epoch(0), as_unused: false, released: CutNumber::END };
+        let is_new = |it: &GivenUp| it.cluster != kept.map.cluster && !chosen.given_up.contains(it);
+        chosen.given_up.splice(..0, Vec::from_iter(maps.map(lost).filter(is_new)));
         Configuration { displaced: Vec::new(), ..chosen }
     }
 

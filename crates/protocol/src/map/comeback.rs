@@ -1,12 +1,12 @@
-//! P13: the first map of a cluster that comes back from its disks, and the store's value that opens it.
+//! The first map of a cluster that comes back from its disks (P13), and what the store says of whose logs count (P18, P20).
 
 use super::arrangement::{COPIES, Follower, Map, Placement};
 use super::configuration::{Configuration, Opened};
-use super::lineage::{GivenUp, Lineage, with};
+use super::lineage::{GivenUp, Lineage, digest, with};
 use crate::model::history::History;
-use crate::model::ids::MemberIndex;
-use crate::model::reach::Origin;
-use crate::model::receipt::Receipt;
+use crate::model::ids::{CutNumber, Epoch, MemberIndex};
+use crate::model::receipt::{Receipt, Stake};
+use crate::model::stop::Bequest;
 use farline_verbs::rules::Rule;
 use std::sync::Arc;
 
@@ -14,6 +14,11 @@ impl Map {
     /// Whether its cluster has been founded by a recovery. No other counts so many cuts.
     pub fn has_come_back(&self) -> bool {
         self.began >= History::FIRST.next(0).first_cut()
+    }
+
+    /// P20: whether the cluster may have left anything in redo logs.
+    pub fn keeps_logs(&self) -> bool {
+        self.members.iter().any(|member| member.keeps_log)
     }
 
     /// Places the shards of a first map where their chains are, or says which has none on a member with room. For each
@@ -57,31 +62,52 @@ impl Map {
 }
 
 impl Configuration {
-    /// Names its map, or its having none. An operator's order for a recovery holds only while that stays.
+    /// Names its map, or what has come before its having none. An operator's order for a recovery holds only while that stays.
     pub fn outage(&self) -> u64 {
-        self.map().map_or(0, |map| map.digest())
+        self.map().map_or_else(|| digest(&(&self.stopped, self.given_up.last())), |map| map.digest())
     }
 
-    /// P10: whether its map is of a cluster that knows nothing of a disk with this receipt, as when nodes with empty disks
-    /// have founded one in a store that has been emptied. To join that would be to delete the disk's log.
-    pub(crate) fn is_foreign_to(&self, receipt: &Receipt) -> bool {
-        let is_known = |map: &Map| {
-            receipt.line().any(|(it, _)| it.cluster == map.cluster || self.has_given_up(it.cluster))
-        };
-        self.map().is_some_and(|map| !is_known(map))
-            && self.stopped.is_none()
-            && !self.is_for_restore
-            && Rule::P10.holds()
+    /// P20: the one cluster whose logs count, with those of its descendants. It is that of its map, or of the last stop.
+    pub fn named_cluster(&self) -> Option<u64> {
+        let stopped = || self.stopped.as_ref()?.cluster.filter(|_| Rule::P20.holds());
+        self.map().map(|map| map.cluster).or_else(stopped)
     }
 
-    /// The same with the first map of a recovery. That gives up the stored cluster, and those that the `last` receipt knew.
-    pub(crate) fn come_back(&self, map: &Arc<Map>, last: &Receipt) -> Configuration {
-        let mut given_up = self.giving_up(false);
-        for (Origin { cluster, .. }, _) in last.line() {
-            given_up.retain(|it| it.cluster != cluster);
-            given_up = with(&given_up, GivenUp { cluster, through: self.proposed, as_unused: false });
+    /// P18: what its cluster contains, and what has been given up for that or for the next.
+    pub(crate) fn released(&self) -> impl Iterator<Item = Stake> {
+        let own = self.map().map(|map| Stake { cluster: map.cluster, cut: CutNumber::END });
+        self.given_up.iter().map(GivenUp::released).chain(own)
+    }
+
+    /// P18: whether a disk that stands for these may serve its cluster, or help to found the next. That deletes its log.
+    pub(crate) fn releases(&self, stakes: &[Stake]) -> bool {
+        stakes.iter().all(|it| it.is_among(self.released()))
+    }
+
+    /// How much of an earlier cluster has been released, if it knows of that one.
+    pub(crate) fn released_of(&self, cluster: u64) -> Option<CutNumber> {
+        self.given_up.iter().rfind(|it| it.cluster == cluster).map(|it| it.released().cut)
+    }
+
+    /// The same with the first map of a recovery. That gives up the stored cluster and those that the `last` receipt knew,
+    /// of which no more is `released` than it says.
+    pub(crate) fn come_back(&self, map: &Arc<Map>, last: &Receipt, released: &[Stake]) -> Configuration {
+        let mut rest = self.without_map();
+        let is_new =
+            |it: &&Stake| !last.descends_from(it.cluster) && self.named_cluster() != Some(it.cluster);
+        let strangers = released.iter().filter(is_new).filter(|it| self.released_of(it.cluster).is_none());
+        // Nodes that still serve one of those must not take this for an order to end.
+        let strangers = strangers.map(|it| (it.cluster, Epoch(0)));
+        for (cluster, through) in strangers.chain(last.contents().map(|it| (it.cluster, self.proposed))) {
+            rest.given_up.retain(|it| it.cluster != cluster);
+            rest.given_up =
+                with(&rest.given_up, GivenUp { cluster, through, as_unused: false, released: CutNumber(0) });
         }
-        let opened = Opened { lineage: Lineage::after(&given_up), ..Opened::first(Arc::clone(map)) };
+        for it in &mut rest.given_up {
+            let cuts = released.iter().filter(|stake| stake.cluster == it.cluster).map(|stake| stake.cut);
+            it.released = cuts.max().unwrap_or_default();
+        }
+        let opened = Opened { lineage: Lineage::after(&rest.given_up), ..Opened::first(Arc::clone(map)) };
         Configuration {
             proposed: map.epoch,
             opened: Some(Arc::new(opened)),
@@ -89,8 +115,7 @@ impl Configuration {
             is_unused: false,
             // The cluster may not yet have restored what a stop has left to it.
             stopped: self.stopped.clone().filter(|it| !it.is_in_log),
-            given_up,
-            ..self.cleared()
+            ..rest
         }
     }
 
@@ -99,14 +124,20 @@ impl Configuration {
         self.map().is_none() && self.stopped.as_ref().is_some_and(|it| it.is_in_log)
     }
 
-    /// P10: whether an operator has had the nodes begin again, so that a disk of this cluster need not come back.
-    /// A stop is no proof of that, since the store may have gone back to it.
-    pub(crate) fn begins_without(&self, cluster: u64) -> bool {
-        self.map().is_none() && !self.awaits_redo_logs() && self.has_given_up(cluster)
-    }
-
-    /// Whether a stop, a restore or a recovery has ended this cluster.
-    pub(crate) fn has_given_up(&self, cluster: u64) -> bool {
-        self.given_up.iter().any(|it| it.cluster == cluster && !it.as_unused)
+    /// What the next nodes are to find, where all of these are known to have ended and the next have another secret.
+    pub fn without_nodes(&self) -> Configuration {
+        let rest = match self.map() {
+            None => self.clone(),
+            Some(_) if self.is_unused => self.cleared_as_unused(),
+            Some(map) if map.keeps_logs() => {
+                let (nodes, cluster) = (map.members.len(), Some(map.cluster));
+                let stopped =
+                    Some(Bequest { checkpoint: None, nodes, shards: None, is_in_log: true, cluster });
+                Configuration { stopped, ..self.without_map() }
+            }
+            Some(_) => Configuration { may_found: true, ..self.without_map() },
+        };
+        let Configuration { may_found, stopped, given_up, .. } = rest;
+        Configuration { may_found, stopped, given_up, ..Configuration::default() }
     }
 }

@@ -6,6 +6,7 @@ use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::model::metadata::Cut;
 use crate::model::stop::{Bequest, Resumption, Will};
+use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -124,6 +125,9 @@ pub struct Configuration {
     pub is_unused: bool,
     /// Whether the cluster is founded for a restore. Its first tables must then be the restore's.
     pub is_for_restore: bool,
+    /// P22: whether an empty cluster may be founded. That lasts until one has served.
+    #[serde(default)]
+    pub may_found: bool,
     /// What the cluster before this one has left, if a stop ended it.
     pub stopped: Option<Bequest>,
     /// What the last attempt at a stop of this cluster would leave.
@@ -162,11 +166,26 @@ impl Configuration {
         self.founders.push(founder.clone());
     }
 
-    /// The same with no map, so that the nodes begin again.
-    pub fn cleared(&self) -> Configuration {
+    /// P22: that of a store in which the first cluster is to be founded.
+    pub fn for_founding() -> Configuration {
+        Configuration { may_found: true, ..Configuration::default() }
+    }
+
+    /// P22: lets the nodes found an empty cluster, whatever logs were awaited. Those are not released. The founders enter
+    /// themselves anew, and the last draws the map.
+    pub fn permit_founding(&mut self) {
+        if self.opened.is_none() && !std::mem::replace(&mut self.may_found, true) {
+            self.founders.clear();
+            self.stopped.iter_mut().for_each(|it| (it.is_in_log, it.cluster) = (false, None));
+        }
+    }
+
+    /// The same with no map, and with its cluster given up. No log is released for that, and no cluster may be founded.
+    pub(super) fn without_map(&self) -> Configuration {
         Configuration {
             founders: Vec::new(),
             opened: None,
+            may_found: false,
             stopped: None,
             will: None,
             resumption: None,
@@ -178,9 +197,17 @@ impl Configuration {
         }
     }
 
+    /// The same with no map and with every log released, so that the nodes begin again.
+    pub fn cleared(&self) -> Configuration {
+        let mut cleared = Configuration { may_found: true, ..self.without_map() };
+        cleared.given_up.iter_mut().for_each(|it| it.released = CutNumber::END);
+        cleared
+    }
+
     /// The same, once a stop has ended the nodes.
     pub fn left_by(&self, Will { bequest, is_for_restore, .. }: Will) -> Configuration {
-        Configuration { stopped: Some(bequest), is_for_restore, ..self.cleared() }
+        let rest = if bequest.is_in_log { self.without_map() } else { self.cleared() };
+        Configuration { stopped: Some(bequest), is_for_restore, ..rest }
     }
 
     /// The will of a stop that has ended the nodes of its map, and has yet to clear that.
@@ -193,11 +220,21 @@ impl Configuration {
 
     /// The same, where no operator has asked for it, since the cluster seems never to have had a table.
     pub(crate) fn cleared_as_unused(&self) -> Configuration {
-        Configuration { given_up: self.giving_up(true), stopped: self.stopped.clone(), ..self.cleared() }
+        let (given_up, stopped) = (self.giving_up(true), self.stopped.clone());
+        Configuration { may_found: true, given_up, stopped, ..self.without_map() }
     }
 
-    /// Makes the founders the members of a new cluster, whose number is drawn by the caller.
+    /// P22: whether the founders may become a cluster.
+    pub fn is_open_to_founders(&self) -> bool {
+        self.opened.is_none() && (self.may_found || !Rule::P22.holds())
+    }
+
+    /// Makes the founders the members of a new cluster, if it [is open](Self::is_open_to_founders) to them. The number of
+    /// that is drawn by the caller.
     pub fn open_first_map(&mut self, cluster: u64) {
+        if !self.is_open_to_founders() {
+            return;
+        }
         self.proposed = self.proposed.next();
         let founders = std::mem::take(&mut self.founders);
         let map = match self.stopped.as_ref().and_then(|it| it.shards) {

@@ -4,7 +4,8 @@
 //! another cluster, or of another history of this one.
 
 use super::arrangement::Map;
-use crate::model::ids::Epoch;
+use crate::model::ids::{CutNumber, Epoch};
+use crate::model::receipt::Stake;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -20,6 +21,25 @@ pub struct GivenUp {
     pub through: Epoch,
     /// Whether that was no operator, but a node which took it to have no tables. An old value may have said so wrongly.
     pub as_unused: bool,
+    /// P18: how much of it the disks may give up. That is what a recovery has kept, or all of it after a forced restore or a
+    /// stop that needs no logs.
+    #[serde(default = "all_cuts")]
+    pub released: CutNumber,
+}
+
+fn all_cuts() -> CutNumber {
+    CutNumber::END
+}
+
+impl GivenUp {
+    /// Whether both tell of one act. More of the cluster may have been released since.
+    pub(super) fn is_among(&self, others: &[GivenUp]) -> bool {
+        others.iter().any(|it| *self == GivenUp { released: self.released, ..*it })
+    }
+
+    pub(super) fn released(&self) -> Stake {
+        Stake { cluster: self.cluster, cut: if self.as_unused { CutNumber(0) } else { self.released } }
+    }
 }
 
 /// What came before a map, oldest first.
@@ -54,6 +74,11 @@ impl Lineage {
     /// That of a first map.
     pub(super) fn after(given_up: &[GivenUp]) -> Lineage {
         Lineage { given_up: given_up.to_vec(), maps: Vec::new() }
+    }
+
+    /// P18: what the cluster has released of those before it.
+    pub(crate) fn released(&self) -> impl Iterator<Item = Stake> {
+        self.given_up.iter().map(GivenUp::released)
     }
 
     /// That of the map which follows `map`.

@@ -238,6 +238,7 @@ mod tests {
             memory_bytes: 0,
             draining: false,
             waits_for_all: false,
+            keeps_log: false,
         };
         let (mut map, mut metadata) = (Map::first(1, Epoch(1), vec![member]), Metadata::new(1));
         let (table, record_count) = (metadata.next_table, 2_000_000_000);

@@ -11,6 +11,8 @@ pub struct Durability {
     pub closed: u64,
     /// The last cut that would outlast a power cut and the loss of any two disks, once there is one.
     pub durable: Option<u64>,
+    /// Whether any cut has ever been on the disks, in this history or an earlier one.
+    pub has_saved: bool,
     /// The age of the first change after that, or zero if there has been none.
     pub behind_seconds: f64,
     /// What it waits for, if it is far behind.

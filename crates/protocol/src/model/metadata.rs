@@ -136,6 +136,8 @@ pub enum Event {
     Leap(u32, Incarnation),
     /// P6: the cut carries a receipt for the disks. It changes no record, and nobody needs to wait for it.
     Receipt(Box<Issue>),
+    /// P21: a cluster that has come back is as safe as ever, and takes changes from now on.
+    Mended,
 }
 
 impl Event {
@@ -186,7 +188,7 @@ impl Cut {
             Create(_) | Drop(_) | Grow(..) | Rename(..) | Installed(..) | Restoring(..) | Restored(..) => {
                 false
             }
-            Scan(_) | Stop(_) | Leap(..) => false,
+            Scan(_) | Stop(_) | Leap(..) | Mended => false,
         })
     }
 
@@ -259,6 +261,8 @@ pub struct Metadata {
     pub stop: Option<Stop>,
     /// The last receipt, if the nodes keep a redo log.
     pub receipt: Option<Arc<Receipt>>,
+    /// P21: whether the cluster has come back from its disks, and has yet to take any change.
+    pub is_mending: bool,
 }
 
 impl Metadata {
@@ -285,6 +289,7 @@ impl Metadata {
             rescued: Rescued::default(),
             stop: None,
             receipt: None,
+            is_mending: false,
         }
     }
 
@@ -482,6 +487,7 @@ impl Metadata {
             Event::Receipt(issue) => {
                 self.receipt = Some(issue.receipt(self.receipt.as_deref(), self.cut).into())
             }
+            Event::Mended => self.is_mending = false,
             Event::Stop(stop) => self.stop = *stop,
             Event::Ordered(order) => self.orders.insert(self.cut.next(), *order),
         }

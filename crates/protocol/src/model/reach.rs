@@ -35,7 +35,7 @@ impl Reach {
     }
 }
 
-/// P8: a disk goes on reaching one cut, and every cut from a floor on. It may delete all else, of any origin.
+/// P8: a disk goes on reaching one cut, and every cut from a floor on. It may delete all else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Keep {
     /// Whose cuts they are.
@@ -44,4 +44,6 @@ pub struct Keep {
     pub cut: Option<CutNumber>,
     /// The floor.
     pub floor: CutNumber,
+    /// If the one cut is of an earlier origin: the state with which this origin has begun, which is kept too.
+    pub inherited: Option<(Origin, CutNumber)>,
 }

@@ -85,6 +85,23 @@ impl Claim {
     }
 }
 
+/// P18: the states of one cluster, as far as one cut. A disk's log stands for such a stake, and a cluster *releases* those
+/// that it contains, or that have been given up for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stake {
+    /// The cluster.
+    pub cluster: u64,
+    /// The cut.
+    pub cut: CutNumber,
+}
+
+impl Stake {
+    /// Whether a log may go that stands for it, once these have been `released`.
+    pub fn is_among(self, released: impl IntoIterator<Item = Stake>) -> bool {
+        released.into_iter().any(|it| it.cluster == self.cluster && it.cut >= self.cut) || !Rule::P18.holds()
+    }
+}
+
 /// What a recovery goes by.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -121,6 +138,35 @@ impl Receipt {
         all.map(|(history, kept)| (self.origin_of(history), kept))
     }
 
+    /// What its cluster has of itself, and of each that it descends from.
+    pub fn contents(&self) -> impl Iterator<Item = Stake> {
+        self.line().map(|(Origin { cluster, .. }, cut)| Stake { cluster, cut })
+    }
+
+    /// Whether it was made in this cluster, or in one that has come of that.
+    pub fn descends_from(&self, cluster: u64) -> bool {
+        self.contents().any(|it| it.cluster == cluster)
+    }
+
+    /// The origin in which this cut of its line was made.
+    pub(crate) fn origin_of_cut(&self, cut: CutNumber) -> Origin {
+        self.line().find(|&(_, kept)| kept >= cut).map_or(self.made_in(), |(origin, _)| origin)
+    }
+
+    /// What a disk with it stands for, if it names a cut.
+    pub fn stake(&self) -> Option<Stake> {
+        self.claim.cut.map(|cut| Stake { cluster: self.origin_of_cut(cut).cluster, cut })
+    }
+
+    /// P12: whether it has taken the place of `other`. A higher number shows that only within one line, or if the other
+    /// has nothing of its own, as after a recovery that was cut short.
+    pub fn supersedes(&self, other: &Receipt) -> bool {
+        self.origin == other.origin
+            && self.number > other.number
+            && (self.descends_from(other.made_in().cluster)
+                || other.stake().is_none_or(|it| it.is_among(self.contents())))
+    }
+
     /// P13: the first receipt of a recovery that goes by this one, and has `kept` the state after some cut, if any.
     /// It has the same rolls, cut and floor, but for what an operator has given up (P14).
     pub(crate) fn after_recovery(
@@ -148,7 +194,7 @@ impl Receipt {
         self.roll.disks().is_empty()
     }
 
-    /// Whether its cut may lie in the chains of an earlier history. Its claim then lets nothing be deleted.
+    /// Whether its cut may lie in the chains of an earlier history.
     pub fn names_earlier_history(&self) -> bool {
         self.claim.cut.zip(self.earlier.last()).is_some_and(|(cut, &(_, last_kept))| cut <= last_kept)
     }

@@ -2,8 +2,9 @@
 
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, NodeId, ShardId};
+use crate::model::job::StateId;
 use crate::model::reach::{Origin, Reach};
-use crate::model::receipt::{DiskId, Receipt};
+use crate::model::receipt::{DiskId, Receipt, Stake};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -48,6 +49,10 @@ pub struct Stock {
     pub holders: Vec<NodeId>,
     /// Whether a node has run without it since.
     pub is_passed_over: bool,
+    /// P19: the checkpoint for which a stop has given its log up.
+    pub replaced_by: Option<StateId>,
+    /// P18: what its log stands for.
+    pub stakes: Vec<Stake>,
     /// What it reaches, once all its files have been read.
     pub holdings: Option<Vec<Holding>>,
 }

@@ -19,6 +19,8 @@ pub struct Stop {
     pub attempt: JobId,
     /// Whether all has been saved, so that the nodes end. It cannot be called off then.
     pub is_final: bool,
+    /// P19: the checkpoint that then takes the place of the redo logs.
+    pub replaces_logs: Option<StateId>,
 }
 
 /// What a stop asks of the sequencer.
@@ -30,8 +32,9 @@ pub enum StopStep {
     Renew,
     /// Take changes again.
     CallOff,
-    /// The state after this cut has been saved. End, unless anything may have changed since.
-    Finish(CutNumber),
+    /// The state after this cut has been saved, perhaps in a checkpoint that takes the place of the redo logs. End, unless
+    /// anything may have changed since.
+    Finish(CutNumber, Option<StateId>),
 }
 
 /// Tells a node to end, once the sequencer has agreed to [`StopStep::Finish`].
@@ -41,6 +44,8 @@ pub struct Dismissal {
     pub attempt: JobId,
     /// What has been saved. A node that may have a later update does not obey.
     pub saved: StateId,
+    /// As the [`Stop`] says.
+    pub replaces_logs: Option<StateId>,
 }
 
 /// What a stop leaves in the configuration store. It is how the next build takes over, so its fields keep their names.
@@ -57,6 +62,9 @@ pub struct Bequest {
     /// copies. No empty cluster is then founded unasked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_in_log: bool,
+    /// P20: the cluster whose logs those are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<u64>,
 }
 
 /// What a stop is about to leave in the configuration store. Its command records this before the nodes are told to end,

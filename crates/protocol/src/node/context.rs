@@ -112,8 +112,6 @@ pub struct Settings {
     pub redo: Option<Sizes>,
     /// The checkpoints on its disk.
     pub checkpoints: Vec<Marked>,
-    /// The cluster whose log is on that disk, if the node does not use it.
-    pub unused_log: Option<u64>,
 }
 
 impl Settings {
@@ -144,7 +142,6 @@ impl Default for Settings {
             thread_pool: None,
             redo: None,
             checkpoints: Vec::new(),
-            unused_log: None,
         }
     }
 }

@@ -48,7 +48,7 @@ use crate::model::stop::STOPPING;
 use crate::redo::Feed;
 use crate::wire::comeback::Prospect;
 use crate::wire::message::{
-    self, BOOTSTRAPPED_ANEW, Command, MAP_IS_CHANGING, REPAIRED, Rejection, Request, Response,
+    self, BOOTSTRAPPED_ANEW, Command, MAP_IS_CHANGING, MENDING, REPAIRED, Rejection, Request, Response,
     SHARDS_ARE_CLOSED,
 };
 use crate::wire::passing::CALLS_PER_BUNDLE;
@@ -282,10 +282,16 @@ impl Node {
         };
         let has_closed_shards = self.replica.map().is_some_and(|map| map.has_closed_shards());
         let stopping = self.replica.metadata().and_then(|metadata| metadata.stop).map(|_| STOPPING.into());
+        let mending = self.replica.metadata().filter(|metadata| metadata.is_mending).map(|_| MENDING.into());
         Activity {
             uptime_seconds: now.as_secs_f64(),
             obstacle: self.reconfig.obstacle(),
-            stall: self.reconfig.stall().or(has_closed_shards.then(|| SHARDS_ARE_CLOSED.into())).or(stopping),
+            stall: self
+                .reconfig
+                .stall()
+                .or(has_closed_shards.then(|| SHARDS_ARE_CLOSED.into()))
+                .or(stopping)
+                .or(mending),
             store_trouble: self.reconfig.store_trouble(*now),
             observations: self.reconfig.observations(&self.replica),
             totals: totals.clone(),
@@ -451,7 +457,7 @@ impl Node {
             Request::Clock(cluster, epoch) => replica.tell_time(shared.now, cluster, epoch),
             Request::Clocks => self.clocks.tell_all(shared),
             Request::ClockOf(node) => self.clocks.tell(shared, node),
-            Request::End(dismissal) => ending::obey(shared, replica, dismissal),
+            Request::End(dismissal) => self.ending.obey(shared, replica, dismissal),
             Request::Remnants(from) => Response::Remnants(replica.remnants(from)),
             Request::Changes(shards, after) => Response::Changes(replica.unsettled_changes(&shards, after)),
             Request::Tables => replica.list_tables(),

@@ -12,7 +12,7 @@ use crate::Time;
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, ShardId};
 use crate::model::reach::Origin;
-use crate::model::receipt::Receipt;
+use crate::model::receipt::{Receipt, Stake};
 use crate::model::stock::Stock;
 use crate::model::table::Shape;
 use crate::thread_pool::ThreadPool;
@@ -44,8 +44,8 @@ pub enum Errand {
         /// The node's threads, which have nothing else to do, and how many they are.
         lanes: Option<(Arc<dyn ThreadPool>, usize)>,
     },
-    /// P13: sync this receipt.
-    Receive(Arc<Receipt>),
+    /// P13: sync this receipt, whose cluster has released so much.
+    Receive(Arc<Receipt>, Vec<Stake>),
 }
 
 /// What has come of an errand.
@@ -157,7 +157,8 @@ impl Errands {
     ) -> Result<Option<Catalog>, String> {
         let Reading { survey, .. } = self.reading.as_ref().expect("it has begun to read");
         match errand {
-            Errand::Look => {}
+            // A disk that can take no seal counts as absent.
+            Errand::Look => labeller.trouble().map_or(Ok(()), Err)?,
             Errand::Seal(history) => labeller.seal(now, files, history)?,
             Errand::Catalog(origin, cut) => {
                 return replay::replay_catalog(survey, (origin, cut)).map(Some);
@@ -167,7 +168,7 @@ impl Errands {
                 lanes.into_iter().for_each(|lanes| touch(&tables, &shards, lanes));
                 replay::load(files, survey, origin, &tables, &shards, lanes)?
             }
-            Errand::Receive(receipt) => labeller.receive(now, files, receipt)?,
+            Errand::Receive(receipt, released) => labeller.receive(now, files, (receipt, released))?,
         }
         Ok(None)
     }

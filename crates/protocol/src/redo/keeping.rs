@@ -11,7 +11,11 @@ pub fn needed(ledger: &Ledger, keep: Option<Keep>) -> Vec<RangeInclusive<u64>> {
     let mut files = Vec::new();
     for chains in ledger.shards() {
         let mut newer = Vec::new();
-        for chain in chains.iter().rev().filter(|chain| keep.is_none_or(|it| it.origin == chain.origin)) {
+        for chain in chains.iter().rev() {
+            if let Some(keep) = keep.filter(|it| it.origin != chain.origin) {
+                files.extend(last_inherited(chain, keep).map(|cut| chain.files_up_to(cut)));
+                continue;
+            }
             // An open chain will reach every later cut too.
             let reach =
                 chain.reach().map(|it| if chain.is_open { Reach { last: CutNumber::END, ..it } } else { it });
@@ -24,6 +28,14 @@ pub fn needed(ledger: &Ledger, keep: Option<Keep>) -> Vec<RangeInclusive<u64>> {
         }
     }
     files
+}
+
+/// The last cut that is to be kept of an earlier origin's chain. One that falls short of the inherited state may still have
+/// its shard as that was.
+fn last_inherited(chain: &Chain, Keep { cut, inherited, .. }: Keep) -> Option<CutNumber> {
+    let (reach, cut, (origin, state)) = (chain.reach()?, cut?, inherited?);
+    let leads_to_state = chain.origin == origin && reach.first <= state && reach.last >= cut;
+    if leads_to_state { Some(reach.last.min(state)) } else { reach.has(cut).then_some(cut) }
 }
 
 fn last_of(chain: &Chain) -> CutNumber {
@@ -63,6 +75,7 @@ impl Reprieve {
             self.until = open.filter_map(|chain| Some((chain.origin, chain.reach()?.last))).max();
         }
         if keep
+            .filter(|keep| keep.inherited.is_none())
             .zip(self.until)
             .is_some_and(|(keep, (origin, cut))| keep.origin != origin || keep.cut > Some(cut))
         {

@@ -8,10 +8,14 @@
 //! A new one is written beside it, synced, and renamed. So a power cut leaves the old one or the new.
 
 use super::files::Files;
+use super::reader::{Flaw, Reader};
+use super::survey;
 use crate::Time;
 use crate::model::history::History;
-use crate::model::ids::NodeId;
-use crate::model::receipt::{DiskId, Receipt, ReceiptNumber};
+use crate::model::ids::{CutNumber, NodeId};
+use crate::model::job::StateId;
+use crate::model::reach::Origin;
+use crate::model::receipt::{DiskId, Receipt, ReceiptNumber, Stake};
 use crate::model::stock::{Holding, Stock};
 use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
@@ -33,6 +37,8 @@ const HOLDERS_MAX: usize = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAGIC: &str = "farline disk ";
 const FORMAT: u32 = 1;
+const FOREIGN: &str =
+    "it has a log with records that this cluster lacks, so empty its folder, or drain its node";
 
 /// What the file says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +54,12 @@ pub struct Label {
     /// P10: whether a node has run beside it without using it, since it took its receipt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_passed_over: bool,
+    /// P19: the checkpoint for which a stop has given its log up, since it took its receipt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_by: Option<StateId>,
+    /// P18: the clusters whose files were found with no label, until it takes a receipt.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unlabelled: Vec<u64>,
 }
 
 /// Why a disk has no label.
@@ -68,6 +80,24 @@ pub enum Unlabelled {
 }
 
 impl Label {
+    /// That of a disk with no log.
+    pub fn blank(disk: DiskId) -> Label {
+        let (seal, receipt, holders, is_passed_over, replaced_by, unlabelled) = Default::default();
+        Label { disk, seal, receipt, holders, is_passed_over, replaced_by, unlabelled }
+    }
+
+    /// One for a disk that has none. Only their headings say whose its files are.
+    fn for_files(disk: DiskId, files: &mut dyn Files) -> io::Result<Label> {
+        let mut unlabelled = std::collections::BTreeSet::new();
+        for (number, length) in survey::lengths(files)? {
+            match Reader::open(files, number, length) {
+                Err(Flaw::Unreadable(error)) => return Err(error),
+                opened => unlabelled.extend(opened.map(|it| it.heading.origin.cluster)),
+            }
+        }
+        Ok(Label { unlabelled: unlabelled.into_iter().collect(), ..Label::blank(disk) })
+    }
+
     fn encode(&self) -> Vec<u8> {
         let body = serde_json::to_string(self).expect("a label is plain data") + "\n";
         format!("{MAGIC}{FORMAT} {:016x}\n{body}", checksum(FORMAT, &body)).into_bytes()
@@ -97,31 +127,34 @@ impl Label {
 
     /// What a recovery is told of a disk with this label.
     pub fn stock(&self, holdings: Option<Vec<Holding>>) -> Stock {
-        let Label { disk, seal, receipt, holders, is_passed_over } = self.clone();
-        Stock { disk, seal, receipt, holders, is_passed_over, holdings }
+        let Label { disk, seal, receipt, holders, is_passed_over, replaced_by, .. } = self.clone();
+        Stock { disk, seal, receipt, holders, is_passed_over, replaced_by, stakes: self.stakes(), holdings }
     }
 
-    /// Notes that a node is about to run without the log which these files are, if they are one.
-    /// Returns the cluster of which they have records.
-    pub fn pass_over(files: &mut dyn Files) -> io::Result<Option<u64>> {
+    /// P18: what its log stands for.
+    pub fn stakes(&self) -> Vec<Stake> {
+        let named = self.receipt.as_ref().filter(|_| self.replaced_by.is_none()).and_then(|it| it.stake());
+        self.unlabelled.iter().map(|&cluster| Stake { cluster, cut: CutNumber(0) }).chain(named).collect()
+    }
+
+    /// P19: notes that a node has run without the log which these files are, if they are one.
+    pub fn pass_over(files: &mut dyn Files) -> io::Result<()> {
         match Label::read(files) {
-            Ok(label) => {
-                let cluster =
-                    label.receipt.as_ref().filter(|it| it.claim.cut.is_some()).map(|it| it.made_in().cluster);
-                if !label.is_passed_over {
-                    replace(&Label { is_passed_over: true, ..label }.encode(), files)?;
-                }
-                Ok(cluster)
+            Ok(label) if !label.is_passed_over => {
+                replace(&Label { is_passed_over: true, ..label }.encode(), files)
             }
             Err(Unlabelled::Unreadable(error)) => Err(error),
-            _ => Ok(None),
+            _ => Ok(()),
         }
     }
 
-    /// Whether it may take this receipt in the place of its own. One of another cluster means that its own is given up.
-    fn admits(&self, receipt: &Receipt) -> bool {
+    /// Whether it may take this receipt in the place of its own. It is an error if that would cost records (P18).
+    fn admits(&self, receipt: &Receipt, released: &[Stake]) -> Result<bool, &'static str> {
         let is_later = self.receipt.as_ref().is_none_or(|own| own.number < receipt.number);
-        self.is_of_another_cluster(receipt) || (is_later && receipt.number.history >= self.seal)
+        let may_go = |it: Stake| it.is_among(receipt.contents().chain(released.iter().copied()));
+        let is_newer =
+            self.is_of_another_cluster(receipt) || (is_later && receipt.number.history >= self.seal);
+        self.stakes().into_iter().all(may_go).then_some(is_newer).ok_or(FOREIGN)
     }
 
     fn is_of_another_cluster(&self, receipt: &Receipt) -> bool {
@@ -130,7 +163,8 @@ impl Label {
 
     fn with(&self, receipt: &Arc<Receipt>) -> Label {
         let seal = if self.is_of_another_cluster(receipt) { History::FIRST } else { self.seal };
-        Label { seal, receipt: Some(Arc::clone(receipt)), is_passed_over: false, ..self.clone() }
+        let (receipt, holders) = (Some(Arc::clone(receipt)), self.holders.clone());
+        Label { seal, receipt, holders, ..Label::blank(self.disk) }
     }
 }
 
@@ -155,7 +189,10 @@ pub struct Labeller {
     drawn: DiskId,
     /// What the file is to say, once it has been read.
     wanted: Option<Label>,
-    offered: Option<Arc<Receipt>>,
+    offered: Option<(Arc<Receipt>, Vec<Stake>)>,
+    /// Why it has refused the last that it was offered.
+    refusal: Option<&'static str>,
+    replaced_by: Option<StateId>,
     synced: Option<Label>,
     is_doubted: bool,
     reserved_bytes: usize,
@@ -170,6 +207,8 @@ impl Labeller {
             drawn,
             wanted: None,
             offered: None,
+            refusal: None,
+            replaced_by: None,
             synced: None,
             is_doubted: false,
             reserved_bytes: 0,
@@ -178,9 +217,14 @@ impl Labeller {
         }
     }
 
-    /// Has it write this receipt, if that is newer than its own.
-    pub fn offer(&mut self, receipt: Arc<Receipt>) {
-        self.offered = Some(receipt);
+    /// Has it write this receipt, if that is newer than its own. Its cluster has `released` so much besides its contents.
+    pub fn offer(&mut self, receipt: Arc<Receipt>, released: Vec<Stake>) {
+        self.offered = Some((receipt, released));
+    }
+
+    /// P19: has it note that this checkpoint has taken the place of its cluster's logs.
+    pub(super) fn replace_by(&mut self, checkpoint: StateId) {
+        self.replaced_by = Some(checkpoint);
     }
 
     /// P11: syncs a seal, unless it has a higher one.
@@ -196,10 +240,11 @@ impl Labeller {
         &mut self,
         now: Time,
         files: &mut dyn Files,
-        new: Arc<Receipt>,
+        (new, released): (Arc<Receipt>, Vec<Stake>),
     ) -> Result<(), String> {
-        self.offer(Arc::clone(&new));
-        self.settle(now, files, |label| label.receipt.as_ref() == Some(&new))
+        self.offer(Arc::clone(&new), released);
+        let settled = self.settle(now, files, |label| label.receipt.as_ref() == Some(&new));
+        settled.map_err(|error| self.refusal.map_or(error, Into::into))
     }
 
     fn settle(
@@ -218,9 +263,14 @@ impl Labeller {
             .ok_or("a later recovery has sealed it".into())
     }
 
-    /// Once the file has been read: its receipt, if that names a cut.
-    pub(super) fn last_receipt(&self) -> Option<Option<Arc<Receipt>>> {
-        Some(self.label()?.receipt.clone().filter(|it| it.claim.cut.is_some()))
+    /// P18: why nothing may be written to the disk, or deleted, if its log is not this cluster's to replace.
+    pub(super) fn refusal(&self) -> Option<&str> {
+        self.refusal
+    }
+
+    /// P18: whether the file has a receipt of this origin, so that the logs of any other have been released.
+    pub(super) fn is_of(&self, origin: Origin) -> bool {
+        self.synced.as_ref().and_then(|it| it.receipt.as_ref()).is_some_and(|it| it.made_in() == origin)
     }
 
     /// What the file says, or is about to.
@@ -235,7 +285,7 @@ impl Labeller {
 
     /// What the file says.
     pub fn labelled(&self) -> Option<Labelled> {
-        let Label { disk, receipt, .. } = self.synced.as_ref()?;
+        let Label { disk, receipt, .. } = self.synced.as_ref().filter(|_| self.refusal.is_none())?;
         Some(Labelled { disk: *disk, receipt: receipt.as_ref().map(|it| (it.origin, it.number)) })
     }
 
@@ -267,13 +317,7 @@ impl Labeller {
                 if matches!(reason, Unlabelled::Damaged) {
                     tracing::warn!("the disk takes a new id, since its label is damaged");
                 }
-                Label {
-                    disk: self.drawn,
-                    seal: History::FIRST,
-                    receipt: None,
-                    holders: Vec::new(),
-                    is_passed_over: false,
-                }
+                Label::for_files(self.drawn, files).map_err(|it| format!("its files cannot be read: {it}"))?
             }
             Err(reason) => return Err(reason.to_string()),
         };
@@ -283,9 +327,17 @@ impl Labeller {
             label.holders.drain(..label.holders.len().saturating_sub(HOLDERS_MAX - 1));
             label.holders.push(NodeId(self.drawn.0));
         }
-        if let Some(receipt) = self.offered.take().filter(|receipt| label.admits(receipt)) {
-            label = label.with(&receipt);
+        if let Some((receipt, released)) = self.offered.take() {
+            let admitted = label.admits(&receipt, &released);
+            self.refusal = admitted.err();
+            if admitted == Ok(true) {
+                label = label.with(&receipt);
+            }
         }
+        let is_own =
+            |it: &StateId| label.receipt.as_ref().is_some_and(|own| it.is_of_cluster(own.made_in().cluster));
+        label.replaced_by =
+            self.replaced_by.filter(is_own).filter(|_| Rule::P19.holds()).or(label.replaced_by);
         self.wanted = Some(label.clone());
         // What an earlier process has left is written again too, since that may have ended before its sync.
         if self.synced != self.wanted || self.is_doubted {
@@ -356,11 +408,10 @@ mod tests {
             former: roll(3),
         };
         Label {
-            disk: enrolled(2).disk,
             seal: history,
             receipt: Some(Arc::new(receipt)),
             holders: vec![NodeId(3), NodeId(4)],
-            is_passed_over: false,
+            ..Label::blank(enrolled(2).disk)
         }
     }
 
@@ -403,7 +454,7 @@ mod tests {
             numbered(present, 10, 1199),
             numbered(present.next(0), 1, 1),
         ];
-        let admitted = |label: Label| offers.each_ref().map(|receipt| label.admits(receipt));
+        let admitted = |label: Label| offers.each_ref().map(|receipt| label.admits(receipt, &[]) == Ok(true));
         assert_eq!(admitted(sample()), [false, false, true, true, true]);
         assert_eq!(admitted(Label { seal: present.next(0), ..sample() }), [false, false, false, false, true]);
         assert_eq!(admitted(Label { receipt: None, ..sample() }), [false, true, true, true, true]);

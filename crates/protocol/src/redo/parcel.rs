@@ -3,8 +3,9 @@
 use super::errands::{Errand, Outcome};
 use super::format::Frame;
 use super::label::Labelled;
+use crate::model::job::StateId;
 use crate::model::reach::{Keep, Origin, Reach};
-use crate::model::receipt::Receipt;
+use crate::model::receipt::{Receipt, Stake};
 use crate::timing::FLOOR_LAG;
 use std::sync::Arc;
 use std::time::Duration;
@@ -72,12 +73,16 @@ pub enum Contents {
 }
 
 /// What the receipts ask of a disk.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Instructions {
     /// P7: the newest, which its label is to have.
     pub receipt: Option<Arc<Receipt>>,
+    /// P18: what its cluster has released.
+    pub released: Vec<Stake>,
     /// P8: by one that is in force.
     pub keep: Option<Keep>,
+    /// P19: the checkpoint that has taken the place of the log.
+    pub replaced_by: Option<StateId>,
 }
 
 /// Frames that are to be appended, and then synced.
@@ -105,8 +110,8 @@ pub struct Report {
     pub damage: Option<String>,
     /// What its label says, once this process has synced that.
     pub label: Option<Labelled>,
-    /// Once its label has been read: its receipt, if that names a cut.
-    pub(super) last_receipt: Option<Option<Arc<Receipt>>>,
+    /// What its log stands for, once its label has been read.
+    pub(super) stakes: Option<Vec<Stake>>,
     /// What has come of its last errand for a recovery.
     pub(super) errand: Option<Arc<Outcome>>,
     /// How many instructions it has taken.

@@ -18,7 +18,8 @@ impl<'a> Proof<'a> {
         receipts.filter(|receipt| receipt.origin == origin).max_by_key(|receipt| receipt.number)
     }
 
-    /// Whether they are so many that none which is absent can have a later receipt in force than this.
+    /// Whether they are so many that none which is absent can have a later receipt in force than this. One that has gone
+    /// over to another line may have had such a receipt, and must not be among them.
     pub fn vouches_for(self, receipt: &Receipt) -> bool {
         receipt.has_majorities(|disk| self.0.iter().any(|stock| stock.disk == disk)) || !Rule::P12.holds()
     }
@@ -26,8 +27,18 @@ impl<'a> Proof<'a> {
     /// R, and the origin whose chains reach it. A cut that its history has not kept is void. Chains of two histories
     /// are never mixed, since a salvage gives one cut two states.
     pub fn highest_cut(self, receipt: &Receipt, shard_count: u16) -> Option<(Origin, CutNumber)> {
-        let highest = |(origin, kept)| {
-            let most = if Rule::P12.holds() { kept } else { CutNumber::END };
+        self.highest_cut_up_to(CutNumber::END, receipt, shard_count)
+    }
+
+    /// The same, where the cuts after the `last` are void too.
+    pub fn highest_cut_up_to(
+        self,
+        last: CutNumber,
+        receipt: &Receipt,
+        shard_count: u16,
+    ) -> Option<(Origin, CutNumber)> {
+        let highest = |(origin, kept): (Origin, CutNumber)| {
+            let most = if Rule::P12.holds() { kept.min(last) } else { CutNumber::END };
             Some((origin, self.highest_of(origin, most, shard_count)?))
         };
         receipt.line().filter_map(highest).max_by_key(|&(origin, cut)| (cut, origin.history))

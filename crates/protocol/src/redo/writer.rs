@@ -6,7 +6,7 @@ use super::errands::Errands;
 use super::files::Files;
 use super::format::{self, Frame, Heading};
 use super::keeping::{self, Reprieve};
-use super::label::{LABEL, Labeller};
+use super::label::{LABEL, Label, Labeller};
 use super::ledger::Ledger;
 use super::parcel::{Contents, Frames, Instructions, Parcel, Report, Sizes};
 use super::reader::{Flaw, Reader};
@@ -103,8 +103,11 @@ impl Writer {
         match parcel.0 {
             Contents::Frames(frames) => self.queue.push_back(frames),
             Contents::Errand(errand) => self.errands.take(errand),
-            Contents::Instructions(Instructions { receipt, keep }) => {
-                receipt.into_iter().for_each(|receipt| self.labeller.offer(receipt));
+            Contents::Instructions(Instructions { receipt, released, keep, replaced_by }) => {
+                if let Some(receipt) = receipt {
+                    self.labeller.offer(receipt, released);
+                }
+                replaced_by.into_iter().for_each(|checkpoint| self.labeller.replace_by(checkpoint));
                 (self.keep, self.instructions) = (keep, self.instructions + 1);
             }
         }
@@ -141,11 +144,11 @@ impl Writer {
             reaches: self.ledger.reaches(self.origin),
             bytes: self.files.values().map(|file| file.bytes).sum(),
             room_bytes: self.room_bytes,
-            damage: (self.labeller.trouble().map(str::to_owned))
+            damage: (self.labeller.refusal().or(self.labeller.trouble()).map(str::to_owned))
                 .or_else(|| self.files.iter().find_map(flaw))
                 .or_else(|| self.obstacle.clone()),
             label: self.labeller.labelled(),
-            last_receipt: self.labeller.last_receipt(),
+            stakes: self.labeller.label().map(Label::stakes),
             errand: self.errands.outcome.clone(),
             instructions: self.instructions,
             parcels: self.parcels,
@@ -185,6 +188,7 @@ impl Writer {
         }
         let first = Heading { origin, run, serial: 0 };
         match listed {
+            _ if let Some(refusal) = self.labeller.refusal() => Err(refusal.to_owned()),
             Ok(()) => self.append(files, first, &mut frames).map_err(|error| error.to_string()),
             Err(error) => Err(error.to_string()),
         }
@@ -299,7 +303,7 @@ impl Writer {
             }
             return Ok(true);
         }
-        let keep = self.keep.filter(|keep| keep.origin == self.origin);
+        let keep = self.keep.filter(|keep| keep.origin == self.origin && self.labeller.is_of(keep.origin));
         let only_newest = |keep| Keep { cut: None, floor: CutNumber::END, ..keep };
         let keep = if Rule::P8.holds() { keep } else { keep.map(only_newest) };
         let needed = keeping::needed(&self.ledger, keep);

@@ -220,6 +220,7 @@ impl Metadata {
             | Event::PinSlots(_)
             | Event::Scan(_)
             | Event::Stop(_)
+            | Event::Mended
             | Event::Ordered(_) => true,
         };
         cut.number == self.cut.next() && advances_are_sound && cut.events.iter().all(can_happen)

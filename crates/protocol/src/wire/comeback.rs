@@ -5,7 +5,7 @@ use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::model::job::Marked;
 use crate::model::reach::Origin;
-use crate::model::receipt::Receipt;
+use crate::model::receipt::{Receipt, Stake};
 use crate::model::stock::Stock;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -33,8 +33,8 @@ pub enum Step {
     Load(Box<Loading>),
     /// How the last step stands. A load takes long, and its message is large.
     Await,
-    /// P13: sync the new history's first receipt.
-    Receive(Arc<Receipt>),
+    /// P13: sync the new history's first receipt. Its cluster releases so much (P18).
+    Receive(Arc<Receipt>, Vec<Stake>),
 }
 
 /// All that a member needs in order to open the new cluster's first map.
@@ -79,8 +79,6 @@ pub struct Attendance {
     pub stock: Option<Arc<Stock>>,
     /// The checkpoints that it had when it started.
     pub checkpoints: Vec<Marked>,
-    /// The cluster whose log is on its disk, if it does not use that.
-    pub unused_log: Option<u64>,
     /// What has come of the step, once that is over.
     pub result: Option<StepResult>,
 }
@@ -136,8 +134,12 @@ pub enum Phase {
 /// How a cluster stands that has lost its memory, or a part of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prospect {
-    /// Whether no disk that has been found has a log of the cluster, which may have kept none.
+    /// Whether the cluster is known to have left nothing in any log.
     pub is_without_logs: bool,
+    /// P22: whether the store has no map, and every node that has been found could help to found a cluster.
+    pub is_vacant: bool,
+    /// Whether any way on would give up logs that may be whole, and that the missing disks or other nodes could bring back.
+    pub is_last_resort: bool,
     /// How far it has come.
     pub phase: Phase,
     /// What is happening, or what it waits for, in a sentence.

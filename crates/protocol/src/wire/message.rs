@@ -58,6 +58,9 @@ pub const SHARDS_ARE_CLOSED: &str =
 /// Why a node cannot say yet what a salvage would give up. The question is worth asking again.
 pub const MAP_IS_CHANGING: &str = "the map is changing";
 
+/// P21: why a cluster that has just come back takes none.
+pub const MENDING: &str = "the cluster has come back, and takes changes once its records are in three memories and on three disks again";
+
 /// Why a map takes no updates.
 pub(crate) fn why_no_updates(map: &Map) -> String {
     let has_machines = map.witnesses().len() == COPIES;

@@ -4,13 +4,13 @@
 //! compares both. `fingerprint.rs` fails when something has changed and the version has not.
 
 use crate::map::{Configuration, Map};
-use crate::model::ids::Epoch;
+use crate::model::ids::{CutNumber, Epoch};
 use crate::model::stop::Bequest;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// The version of the messages, of the configuration store's value, and of the layouts in registered memory.
-pub const PROTOCOL: u32 = 87;
+pub const PROTOCOL: u32 = 88;
 
 /// This build's version, as in `0.2.0+14.63`. After the release come the versions of the fabric and of the protocol, so
 /// two builds work together exactly if they agree from the `+` on.
@@ -74,6 +74,25 @@ struct Ancestry {
 }
 
 impl Vacancy {
+    /// The value with which this build goes on from the stored `bytes` that have it.
+    fn taken_over(self, bytes: &[u8]) -> Configuration {
+        let Vacancy { mut bequest, epoch } = self;
+        let ancestry = serde_json::from_slice::<Stored<Ancestry>>(bytes);
+        let mut given_up = ancestry.map_or(Vec::new(), |it| it.configuration.given_up);
+        // A stop that does not say whose logs it has left has listed that cluster last.
+        if let Some(last) = given_up.iter_mut().rfind(|it| !it.as_unused).filter(|_| bequest.is_in_log) {
+            (bequest.cluster, last.released) = (bequest.cluster.or(Some(last.cluster)), CutNumber(0));
+        }
+        Configuration {
+            proposed: Epoch(epoch),
+            is_for_restore: bequest.checkpoint.is_some(),
+            may_found: !bequest.is_in_log,
+            stopped: Some(bequest),
+            given_up,
+            ..Configuration::default()
+        }
+    }
+
     /// Nodes of the earlier build that only wait for a first map hold no records, so they are no obstacle.
     fn find(bytes: &[u8]) -> Option<Vacancy> {
         serde_json::from_slice::<Stored<serde::de::IgnoredAny>>(bytes).ok()?.vacancy.or_else(|| {
@@ -124,14 +143,7 @@ impl Configuration {
         match serde_json::from_slice(bytes)? {
             OURS => Ok(serde_json::from_slice::<Stored<Configuration>>(bytes)?.configuration),
             others => match Vacancy::find(bytes) {
-                Some(Vacancy { bequest, epoch }) => Ok(Configuration {
-                    proposed: Epoch(epoch),
-                    is_for_restore: bequest.checkpoint.is_some(),
-                    stopped: Some(bequest),
-                    given_up: serde_json::from_slice::<Stored<Ancestry>>(bytes)
-                        .map_or(Vec::new(), |it| it.configuration.given_up),
-                    ..Configuration::default()
-                }),
+                Some(vacancy) => Ok(vacancy.taken_over(bytes)),
                 _ => Err(Unusable::OtherVersions(others)),
             },
         }
@@ -163,6 +175,7 @@ mod tests {
             memory_bytes: 0,
             draining: false,
             waits_for_all: false,
+            keeps_log: false,
         });
         assert!(!stopped.to_stored().ends_with(vacancy.as_bytes()));
         assert_eq!(stopped.cleared().stopped, None);
@@ -173,7 +186,13 @@ mod tests {
         let stored = br#"{"fabric":1,"protocol":1,"configuration":{"given_up":[{"cluster":5,"through":9,"as_unused":false}]},
             "vacancy":{"checkpoint":"name","nodes":5,"epoch":9}}"#;
         let stopped = Configuration::from_stored(stored).unwrap();
-        assert!(stopped.begins_without(5) && !stopped.begins_without(6));
+        assert_eq!([5, 6].map(|it| stopped.released_of(it)), [Some(CutNumber::END), None]);
+        assert!(stopped.may_found && stopped.named_cluster().is_none());
+
+        let in_log = str::from_utf8(stored).unwrap().replace(r#""checkpoint":"name""#, r#""is_in_log":true"#);
+        let stopped = Configuration::from_stored(in_log.as_bytes()).unwrap();
+        assert_eq!((stopped.named_cluster(), stopped.released_of(5)), (Some(5), Some(CutNumber(0))));
+        assert!(!stopped.may_found);
     }
 
     #[test]

@@ -65,6 +65,7 @@ fn start_node(index: usize) -> Option<(Node, Memory)> {
         memory_bytes: 1 << 30,
         draining: false,
         waits_for_all: true,
+        keeps_log: false,
     };
     let (recent_history_bytes, pinned_history_bytes, memory) = (1 << 18, 1 << 18, Memory::default());
     let settings =
@@ -87,7 +88,7 @@ impl Cluster {
             clients: (0..CLIENTS).map(client).collect(),
             outboxes: (0..NODES + CLIENTS).map(|_| Outbox::default()).collect(),
             rpcs: Vec::new(),
-            config_store: Configuration::default(),
+            config_store: Configuration::for_founding(),
             last_read: vec![Configuration::default(); NODES],
             random: fastrand::Rng::with_seed(0),
             last_commit: Time::ZERO,

@@ -29,6 +29,7 @@ fn member(number: u64, machine: u64) -> Member {
         memory_bytes: 1 << 40,
         draining: false,
         waits_for_all: false,
+        keeps_log: false,
     }
 }
 

@@ -18,7 +18,7 @@ fn bootstrap(reach_each_other: bool) -> (usize, usize, u64) {
     let start = |number| (Node::new(member(number), settings.clone(), Memory::default()), Outbox::default());
     let mut nodes: Vec<_> = (1..=FOUNDERS as u16).map(start).collect();
     // A swap succeeds only if its node has seen the configuration store's latest version.
-    let (mut held, mut version, mut seen) = (Configuration::default(), 0, [0; FOUNDERS]);
+    let (mut held, mut version, mut seen) = (Configuration::for_founding(), 0, [0; FOUNDERS]);
     let (mut requests, mut served, mut told) = (VecDeque::new(), 0, BTreeSet::new());
     let mut took_ms = 0;
     for now_ms in (0..30_000).step_by(REQUEST_MS) {

@@ -31,6 +31,7 @@ fn member(number: u16) -> Member {
         memory_bytes: 1 << 30,
         draining: false,
         waits_for_all: true,
+        keeps_log: false,
     }
 }
 

@@ -298,7 +298,8 @@ fn a_node_emptied_for_a_new_cluster_ignores_late_news_of_the_old_one() {
 /// A first map needs no metadata, so the node would serve it with no tables.
 #[test]
 fn a_node_emptied_for_a_new_cluster_does_not_open_the_first_map_of_the_old_one_again() {
-    let mut founding = Configuration { founders: [1, 2, ME].map(member).into(), ..Configuration::default() };
+    let mut founding =
+        Configuration { founders: [1, 2, ME].map(member).into(), ..Configuration::for_founding() };
     founding.open_first_map(CLUSTER);
     let (mut founder, first) = (Newcomer::start(), Arc::clone(founding.map().unwrap()));
     founder.open(&first);

@@ -7,6 +7,7 @@ use crate::wire::disks::Synced;
 use farline_verbs::rules::Rule;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug)]
 struct Chain<'a> {
@@ -34,8 +35,11 @@ impl<'a> Coverage<'a> {
     pub fn new<'b>(map: &'a Map, disks: impl Iterator<Item = (MemberIndex, &'b Synced)>) -> Coverage<'a> {
         let shard_count = map.shards.len();
         let mut lists = vec![SmallVec::<[Chain; COPIES]>::new(); shard_count + 1];
+        // A member that has ended stays in the map for a while, beside the process that has its disk now.
+        let mut machines = BTreeMap::new();
         for (member, synced) in disks {
             let machine = &*map.members[member.index()].machine;
+            let machine = synced.disk.map_or(machine, |disk| *machines.entry(disk).or_insert(machine));
             for span in &synced.spans {
                 // A peer has named them, so they may be anything.
                 for &shard in span.shards.iter().filter(|&&it| it == CATALOG || it.index() < shard_count) {

@@ -1,4 +1,4 @@
-//! The sequencer's part: it issues one receipt at a time (P6, P8), and finds when that is in force (P7).
+//! The sequencer's part: it issues one receipt at a time (P6, P8), finds when that is in force (P7), and what it proves (P9).
 
 use super::changes::Changes;
 use super::survey::Survey;
@@ -21,6 +21,11 @@ pub struct Issuer {
     is_last_in_force: bool,
     /// The first receipt in force whose cut is not yet `durable`.
     unpublished: Option<(ReceiptNumber, CutNumber)>,
+    /// P9: the last cut that `sync` has asked for, and the last that it may be told of.
+    pub asked: Option<CutNumber>,
+    pub proven: Option<CutNumber>,
+    /// A receipt in force that too few disks have synced, and the cut that it proves once they have.
+    pub proving: Option<(ReceiptNumber, CutNumber)>,
     /// Since when the last receipt's cut has not been covered.
     uncovered_since: Option<Time>,
     next_look: Time,
@@ -35,6 +40,9 @@ impl Issuer {
             is_issuing: false,
             is_last_in_force: false,
             unpublished: None,
+            asked: None,
+            proven: None,
+            proving: None,
             uncovered_since: None,
             next_look: Time::ZERO,
             next_sending: Time::ZERO,
@@ -54,7 +62,8 @@ impl Issuer {
     /// Whether to send the last receipt to all that lack it. The active members have it from its cut, and their disks
     /// are nearly always enough.
     pub fn take_turn_to_send(&mut self, now: Time) -> bool {
-        let is_due = (!self.is_last_in_force || self.unpublished.is_some()) && now >= self.next_sending;
+        let is_awaited = !self.is_last_in_force || self.unpublished.is_some() || self.proving.is_some();
+        let is_due = is_awaited && now >= self.next_sending;
         if is_due {
             self.next_sending = now + SILENCE_LIMIT;
         }
@@ -65,22 +74,42 @@ impl Issuer {
     pub fn confirm(&mut self, now: Time, survey: &Survey, last: &Receipt, tidings: &mut Tidings) {
         if self.last.is_none_or(|(number, _)| number != last.number) {
             (self.last, self.is_issuing, self.is_last_in_force) = (Some((last.number, now)), false, false);
-            self.next_sending = now + SILENCE_LIMIT;
+            if self.proving.is_none() {
+                self.next_sending = now + SILENCE_LIMIT;
+            }
         }
         if !self.is_last_in_force {
             let holders = survey.holders_of(last.number..=last.number);
             self.is_last_in_force =
                 last.has_majorities(|disk| holders.contains_key(&disk)) || !Rule::P7.holds();
         }
-        if self.is_last_in_force && !last.names_earlier_history() {
+        if self.is_last_in_force {
             tidings.claim = Some(last.claim);
-            let cut = last.claim.cut.filter(|&cut| Some(cut) > tidings.durable);
+            let cut =
+                last.claim.cut.filter(|&cut| Some(cut) > tidings.durable && !last.names_earlier_history());
             self.unpublished = self.unpublished.or(cut.map(|cut| (last.number, cut)));
         }
         // A majority of three disks is two, and any two may be lost.
         let is_on_three =
             |&mut (number, _): &mut _| survey.is_on_three_machines(number..=last.number) || !Rule::P7.holds();
         tidings.durable = tidings.durable.max(self.unpublished.take_if(is_on_three).map(|(_, cut)| cut));
+    }
+
+    /// P9: only a fresh write shows that a disk still works. So the `last` receipt proves a cut only if it was made after
+    /// that, and if the `claim` in force is covered by disks which have synced it.
+    pub fn prove(&mut self, survey: &Survey, last: &Receipt, changes: &Changes, claim: Option<Claim>) {
+        if self.proving.is_none() && self.asked > self.proven && self.is_last_in_force {
+            // The cuts between its own and its carrier are as safe, if they have changed nothing.
+            let made_after = CutNumber(last.number.carrier.0.saturating_sub(1));
+            let cut = last.claim.cut.filter(|_| !last.names_earlier_history());
+            let cut = cut.map(|cut| if cut >= changes.latest { made_after.max(cut) } else { cut });
+            self.proving = cut.filter(|&cut| Some(cut) > self.proven).map(|cut| (last.number, cut));
+        }
+        let is_covered = |&mut (number, _): &mut _| {
+            claim.and_then(|it| it.cut).is_some_and(|cut| survey.coverage(Some(number)).covers(cut))
+                || !Rule::P9.holds()
+        };
+        self.proven = self.proven.max(self.proving.take_if(is_covered).map(|(_, cut)| cut));
     }
 
     /// The next receipt, if one is due and would say anything new. It also raises the cut that is `wanted`.
@@ -101,12 +130,13 @@ impl Issuer {
             return None;
         }
         self.next_look = now + RECEIPT_INTERVAL;
-        let (coverage, old) = (survey.coverage(), last.map(|last| last.claim).unwrap_or_default());
+        let (coverage, old) = (survey.coverage(None), last.map(|last| last.claim).unwrap_or_default());
         *wanted = coverage.latest_beginning().min(survey.closed).max(*wanted);
         // With nothing changed, the disks that had its cut may still be replaced one by one.
         let is_uncovered = old.cut.is_some_and(|cut| !coverage.covers(cut));
         self.uncovered_since = is_uncovered.then(|| self.uncovered_since.unwrap_or(now));
-        let is_outdated = is_uncovered || old.cut.is_none_or(|cut| cut < changes.latest);
+        let is_outdated =
+            is_uncovered || self.proving.is_some() || old.cut.is_none_or(|cut| cut < changes.latest);
         let covered = is_outdated.then(|| coverage.highest(survey.closed)).flatten();
         let cut = covered.filter(|&cut| cut >= old.floor).max(old.cut);
         let floor = old.floor.max(cut.unwrap_or_default()).max(changes.aged.min(survey.closed));
@@ -114,7 +144,10 @@ impl Issuer {
             floor > old.floor && self.last.is_none_or(|(_, since)| now >= since + floor_lag / FLOOR_STEPS);
         // Until the former roll is the same, the loss of most of that would stop both `durable` and a recovery.
         let is_roll_changing = roll.is_some() || last.is_some_and(|last| last.former != last.roll);
-        self.is_issuing = is_roll_changing || cut > old.cut || is_floor_due;
+        // Where anything has changed, a later cut calls for one soon enough.
+        let is_asked_for =
+            cut >= Some(changes.latest) && last.is_some_and(|it| self.asked >= Some(it.number.carrier));
+        self.is_issuing = is_roll_changing || cut > old.cut || is_floor_due || is_asked_for;
         let (map, is_last_in_force) = (survey.map, self.is_last_in_force);
         let map = (map.cluster, map.history, map.epoch);
         self.is_issuing.then_some(Issue { map, claim: Claim { cut, floor }, roll, is_last_in_force })

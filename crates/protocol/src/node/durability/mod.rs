@@ -1,4 +1,4 @@
-//! Finds the cut that is `durable`, by rules P5 to P8 of `docs/design/redo-log.md`. No update waits for any of it.
+//! Finds the cut that is `durable`, by rules P5 to P9 of `docs/design/redo-log.md`. Updates wait for it only just after a recovery (P21).
 //!
 //! Every node notes its `changes`, hands its disk the newest receipt, and says in its answers what that has synced.
 //! The sequencer makes a `survey` of those answers and finds their `coverage`, its `issuer` puts receipts in cuts, and
@@ -20,7 +20,7 @@ use crate::map::Map;
 use crate::model::durability::Durability;
 use crate::model::ids::{CutNumber, NodeId};
 use crate::model::reach::{Keep, Origin};
-use crate::model::receipt::Receipt;
+use crate::model::receipt::{Claim, Receipt, Stake};
 use crate::node::context::{Shared, purpose};
 use crate::node::detector::{Observed, Verdict};
 use crate::node::replica::Replica;
@@ -32,7 +32,6 @@ use crate::wire::message::{
 use crate::wire::tags;
 use changes::Changes;
 use farline_verbs::Outbox;
-use farline_verbs::rules::Rule;
 use issuer::Issuer;
 use std::sync::Arc;
 use survey::Survey;
@@ -115,12 +114,13 @@ impl Receipts {
         map.members.iter().filter(|it| it.draining && !is_enrolled(it.address)).map(|it| it.id).collect()
     }
 
-    /// `nodes` are those that it has probed.
+    /// `nodes` are those that it has probed. The cluster has `released` so much of others (P18).
     pub fn tick(
         &mut self,
         shared: &mut Shared,
         replica: &mut Replica,
         nodes: &[Observed],
+        released: impl Iterator<Item = Stake>,
         outbox: &mut Outbox,
     ) {
         let Some(map) = replica.map().cloned() else { return };
@@ -131,25 +131,36 @@ impl Receipts {
         }
         let floor_lag = shared.feed.as_ref().map_or(FLOOR_LAG, |feed| feed.floor_lag());
         self.changes.age(shared.now.saturating_sub(floor_lag), self.tidings.durable);
-        let closed = replica.sequencer().and_then(|sequencer| sequencer.closed_in_epoch());
+        // P18: a receipt makes the disks stand for a cluster, so one that may yet be cleared as unused has none.
+        let sequencer = replica.sequencer().filter(|it| it.is_in_use(shared, map.cluster));
+        let closed = sequencer.and_then(|sequencer| sequencer.closed_in_epoch());
         self.issuer.take_if(|issuer| issuer.epoch != map.epoch || closed.is_none());
         if let Some(closed) = closed {
             self.lead(shared.now, floor_lag, replica, &Survey { map: &map, nodes, closed }, outbox);
         }
         let (mut waiters, now) = (std::mem::take(&mut self.waiters), shared.now);
         waiters.give_up_if(|| closed.is_some_and(|closed| Survey { map: &map, nodes, closed }.has_no_log()));
-        waiters.answer(shared, (self.origin, self.tidings.durable), |cut| match closed {
-            Some(closed) => self.explain(now, &Survey { map: &map, nodes, closed }, cut),
-            None if map.makes_cuts() => Response::NotNow(MAP_IS_CHANGING.into()),
-            None => Response::NotNow(why_no_updates(&map)),
+        waiters.answer(shared, (self.origin, self.issuer.as_ref().and_then(|it| it.proven)), |cut| {
+            match closed {
+                Some(closed) => self.explain(now, &Survey { map: &map, nodes, closed }, cut),
+                None if map.makes_cuts() => Response::NotNow(MAP_IS_CHANGING.into()),
+                None => Response::NotNow(why_no_updates(&map)),
+            }
         });
         self.waiters = waiters;
         if let Some(feed) = &mut shared.feed {
             feed.want(self.tidings.wanted);
-            let keep =
-                self.tidings.claim.map(|it| Keep { origin: self.origin, cut: it.cut, floor: it.floor });
-            feed.instruct(self.receipt.as_ref(), keep);
+            feed.instruct(self.receipt.as_ref(), released, self.keep());
         }
+    }
+
+    /// P8: what the disk must go on reaching, if that is known.
+    fn keep(&self) -> Option<Keep> {
+        let (Claim { cut, floor }, origin) = (self.tidings.claim?, self.origin);
+        let receipt = self.receipt.as_ref().filter(|it| it.made_in() == origin)?;
+        let kept =
+            receipt.earlier.last().map(|&(_, kept)| kept).filter(|&kept| cut.is_some_and(|cut| cut <= kept));
+        Some(Keep { origin, cut, floor, inherited: kept.map(|kept| (receipt.origin_of_cut(kept), kept)) })
     }
 
     /// The sequencer's part.
@@ -163,26 +174,32 @@ impl Receipts {
     ) {
         let issuer = self.issuer.get_or_insert_with(|| Issuer::new(survey.map.epoch));
         let (last, tidings) = (replica.metadata().and_then(|it| it.receipt.clone()), &mut self.tidings);
+        issuer.asked = issuer.asked.max(self.waiters.last(self.origin).map(|cut| cut.min(survey.closed)));
         if let Some(last) = &last {
             issuer.confirm(now, survey, last, tidings);
+            issuer.prove(survey, last, &self.changes, tidings.claim);
             if issuer.take_turn_to_send(now) {
                 send(survey, last, outbox);
             }
         }
         // P7: later cuts that have changed nothing are as safe as the receipt's, while the members' disks still have that.
+        // No disk has been asked, so `sync` does not go by this.
         let unchanged = replica.metadata().map(|it| it.cut.min(survey.closed));
         let claimed = tidings.claim.and_then(|it| it.cut).filter(|&cut| Some(cut) <= tidings.durable);
         if tidings.durable < unchanged
-            && claimed.is_some_and(|cut| {
-                cut >= self.changes.latest && (survey.coverage().covers(cut) || !Rule::P9.holds())
-            })
+            && claimed.is_some_and(|cut| cut >= self.changes.latest && survey.coverage(None).covers(cut))
         {
             tidings.durable = unchanged;
         }
         tidings.wanted = tidings.wanted.max(self.changes.latest);
         let issue =
             issuer.issue((now, floor_lag), survey, last.as_deref(), &self.changes, &mut tidings.wanted);
+        let is_mending = replica.metadata().is_some_and(|it| it.is_mending);
         let sequencer = replica.sequencer().expect("only the sequencer leads");
+        // P21: the copies are waited for as long as they are being made, and the disks as long as none is known to be bad.
+        sequencer.is_mended = is_mending
+            && (!survey.map.is_rebuilding() || survey.map.short_shards() == 0)
+            && (tidings.durable.is_some() || survey.has_bad_disk() || issuer.waited(now) >= DISK_LAG_MAX);
         tidings.durable.into_iter().for_each(|durable| sequencer.publish_durable(durable));
         issue.into_iter().for_each(|issue| sequencer.issue(issue));
     }
@@ -199,7 +216,8 @@ impl Receipts {
         if survey.has_no_log() {
             return Response::Rejected(Rejection::Invalid(NO_REDO_LOG.into()));
         }
-        Response::NotDurable(survey.wait(cut.min(self.changes.latest), self.awaited(now)))
+        let fresh = self.issuer.as_ref().and_then(|it| it.proving).map(|(number, _)| number);
+        Response::NotDurable(survey.wait(cut.min(self.changes.latest), self.awaited(now), fresh))
     }
 
     /// How the disks stand, if it is the sequencer and any member keeps a log.
@@ -215,9 +233,10 @@ impl Receipts {
         Some(Durability {
             closed: closed.0,
             durable: durable.map(|cut| cut.0),
+            has_saved: self.receipt.as_ref().is_some_and(|it| it.claim.cut.is_some()),
             behind_seconds: self.changes.age_after(now, durable).max(exposed).as_secs_f64(),
-            holdup: due.filter(|_| is_held_up).map(|due| survey.holdup(due, awaited)),
-            troubled_disks: survey.troubled_disks(due, awaited),
+            holdup: due.filter(|_| is_held_up).map(|due| survey.holdup(due, awaited, None)),
+            troubled_disks: survey.troubled_disks(due, awaited.map(|it| it.number)),
         })
     }
 }

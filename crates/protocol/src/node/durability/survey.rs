@@ -35,8 +35,20 @@ impl<'a> Survey<'a> {
         self.members().all(|(_, node)| node.status.as_ref().is_some_and(|it| it.synced.is_none()))
     }
 
-    pub fn coverage(&self) -> Coverage<'a> {
-        Coverage::new(self.map, self.members().filter_map(|(index, node)| Some((index, self.synced(node)?))))
+    /// That of the disks which have synced this receipt or a later one, or else of all.
+    pub fn coverage(&self, since: Option<ReceiptNumber>) -> Coverage<'a> {
+        let disks = self.members().filter_map(|(index, node)| Some((index, self.synced(node)?)));
+        Coverage::new(self.map, disks.filter(|(_, synced)| synced.receipt >= since))
+    }
+
+    /// P21: whether a disk is known not to be writing its bases, or to be in trouble.
+    pub fn has_bad_disk(&self) -> bool {
+        self.members().any(|(index, node)| {
+            let keeps_none = node.status.as_ref().is_some_and(|it| it.synced.is_none());
+            keeps_none
+                || !self.map.is_active(index)
+                || self.synced(node).is_some_and(|it| it.trouble.is_some())
+        })
     }
 
     /// The disks whose receipts are among these, and their nodes.

@@ -3,7 +3,7 @@
 use super::survey::Survey;
 use crate::model::durability::TroubledDisk;
 use crate::model::ids::{CutNumber, MemberIndex};
-use crate::model::receipt::{Enrolled, Receipt, Roll};
+use crate::model::receipt::{Enrolled, Receipt, ReceiptNumber, Roll};
 use crate::node::detector::{Observed, Verdict};
 
 /// So many disks are named in one sentence.
@@ -11,7 +11,11 @@ const NAMED_MAX: usize = 5;
 
 impl<'a> Survey<'a> {
     /// Every disk should have synced the cut that is `due` by now, and the receipt that is `awaited`.
-    pub fn troubled_disks(&self, due: Option<CutNumber>, awaited: Option<&Receipt>) -> Vec<TroubledDisk> {
+    pub fn troubled_disks(
+        &self,
+        due: Option<CutNumber>,
+        awaited: Option<ReceiptNumber>,
+    ) -> Vec<TroubledDisk> {
         let mut served = vec![Vec::new(); self.map.members.len()];
         for (shard, placement) in self.map.shard_ids().zip(&self.map.shards) {
             placement.replicas().for_each(|member| served[member.index()].push(shard));
@@ -28,8 +32,7 @@ impl<'a> Survey<'a> {
             };
             let (shards, lacking) =
                 (&served[member.index()], served[member.index()].iter().filter(|it| lacks(it)));
-            let (lacking, lacks_receipt) =
-                (lacking.count(), awaited.is_some_and(|it| synced.receipt < Some(it.number)));
+            let (lacking, lacks_receipt) = (lacking.count(), synced.receipt < awaited);
             Some(match synced.trouble.clone() {
                 _ if node.verdict >= Verdict::Silent && (lacking > 0 || lacks_receipt) => {
                     "its node does not respond".into()
@@ -51,16 +54,17 @@ impl<'a> Survey<'a> {
         self.members().filter_map(troubled).collect()
     }
 
-    /// P9: the holdup, and the disks that are to blame for it.
-    pub fn wait(&self, due: CutNumber, awaited: Option<&Receipt>) -> String {
-        let (mut text, disks) = (self.holdup(due, awaited), self.troubled_disks(Some(due), awaited));
+    /// P9: the holdup, and the disks that are to blame for it. Only those count that have synced the `fresh` receipt.
+    pub fn wait(&self, due: CutNumber, awaited: Option<&Receipt>, fresh: Option<ReceiptNumber>) -> String {
+        let disks = self.troubled_disks(Some(due), awaited.map(|it| it.number).or(fresh));
+        let mut text = self.holdup(due, awaited, fresh);
         disks.iter().take(NAMED_MAX).for_each(|disk| text += &format!("; {disk}"));
         text + if disks.len() > NAMED_MAX { "; and further disks" } else { "" }
     }
 
     /// Why the cut that is `due` is not durable.
-    pub fn holdup(&self, due: CutNumber, awaited: Option<&Receipt>) -> String {
-        let short_shards = self.coverage().short_shards(due);
+    pub fn holdup(&self, due: CutNumber, awaited: Option<&Receipt>, fresh: Option<ReceiptNumber>) -> String {
+        let short_shards = self.coverage(fresh).short_shards(due);
         if short_shards > 0 {
             return format!("{short_shards} shards are on the disks of fewer than three machines");
         }

@@ -24,6 +24,11 @@ impl Waiters {
         self.0.push(Waiter { rpc, origin, cut, until: now + DESCRIPTION_HOLD });
     }
 
+    /// The last cut of this origin that is waited for.
+    pub fn last(&self, origin: Origin) -> Option<CutNumber> {
+        self.0.iter().filter(|it| it.origin == origin).map(|it| it.cut).max()
+    }
+
     /// Ends every hold, if there is any and it is `in_vain`.
     pub fn give_up_if(&mut self, in_vain: impl FnOnce() -> bool) {
         if !self.0.is_empty() && in_vain() {
@@ -31,14 +36,14 @@ impl Waiters {
         }
     }
 
-    /// Answers those whose cuts are `durable` in `origin`. Those whose time is up are told what the first of their cuts lacks.
+    /// Answers those whose cuts are `proven` in `origin`. Those whose time is up are told what the first of their cuts lacks.
     pub fn answer(
         &mut self,
         shared: &mut Shared,
-        (origin, durable): (Origin, Option<CutNumber>),
+        (origin, proven): (Origin, Option<CutNumber>),
         explain: impl FnOnce(CutNumber) -> Response,
     ) {
-        for it in self.0.extract_if(.., |it| it.origin == origin && Some(it.cut) <= durable) {
+        for it in self.0.extract_if(.., |it| it.origin == origin && Some(it.cut) <= proven) {
             shared.respond(it.rpc, &Response::Done);
         }
         let late = Vec::from_iter(self.0.extract_if(.., |it| shared.now >= it.until));

@@ -6,7 +6,7 @@
 //!
 //! A founder stays in the store when its process
 //! ends, so the first map may turn out to be of no use. The nodes then begin again. So that they can tell that from a
-//! power cut, a cluster serves only once the store records that it is in use.
+//! power cut, a cluster serves only once the store records that it is in use. That spends the store's permit to found one (P22).
 
 use super::custody;
 use super::store::ConfigStore;
@@ -43,7 +43,7 @@ pub fn record_use(shared: &mut Shared, replica: &mut Replica, store: &mut Config
     if store.known.map().is_none_or(|map| map.cluster != cluster) {
         store.poll(shared, POLL_INTERVAL);
     } else if store.can_swap(shared.now) {
-        store.swap(shared, Configuration { is_unused: false, ..store.known.clone() });
+        store.swap(shared, Configuration { is_unused: false, may_found: false, ..store.known.clone() });
     }
 }
 
@@ -168,7 +168,7 @@ impl Bootstrap {
         for entrant in self.entrants.iter().take(needed.saturating_sub(configuration.founders.len()).max(1)) {
             configuration.add_founder(entrant);
         }
-        if configuration.founders.len() >= needed && !configuration.awaits_redo_logs() {
+        if configuration.founders.len() >= needed && configuration.is_open_to_founders() {
             // C10: under a cluster that is running, the store may have been emptied, or gone back to when it was cleared.
             if self.may_have_forerunner && !store.has_settled() {
                 return;

@@ -2,41 +2,56 @@
 
 use super::Reconfiguration;
 use crate::model::ids::Epoch;
-use crate::model::receipt::Receipt;
 use crate::node::context::Shared;
 use crate::node::replica::Replica;
-use crate::redo::{Catalog, Errand};
+use crate::redo::{Catalog, Errand, Feed};
+use crate::timing::DISK_LAG_MAX;
 use crate::wire::comeback::{Attendance, Life, Loading, Step, Summons};
 use crate::wire::message::Response;
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
 use std::io;
 
-const KEPT_OUT: &str = "this node does not join, since its redo log has the records of another cluster than the one \
-                            that the configuration store names: empty the log's folder, or end that cluster";
+const KEPT_OUT: &str = "this node does not join, since its redo log has records that the cluster lacks \
+                            which the configuration store names: empty the log's folder, or end that cluster";
 
 impl Reconfiguration {
-    /// P10: whether this node may help to found a cluster with no tables. It cannot tell before it has read its label.
-    pub(super) fn may_found(&self, shared: &Shared) -> bool {
-        let is_free = |last: Option<&Receipt>| {
-            last.is_none_or(|it| self.store.known.begins_without(it.made_in().cluster))
-        };
-        shared.feed.as_ref().is_none_or(|feed| feed.last_receipt().is_some_and(is_free)) || !Rule::P10.holds()
+    /// P18: whether this node's disk may serve the stored map's cluster, or help to found the next. It cannot tell
+    /// before it has read its label.
+    fn is_released(&self, shared: &Shared) -> Option<bool> {
+        shared.feed.as_ref().map_or(Some(true), |feed| Some(self.store.known.releases(feed.stakes()?)))
     }
 
-    /// P10: whether this node must stay out of the stored map's cluster, for the sake of the log on its disk.
-    pub(super) fn is_stranger(&self, shared: &Shared) -> bool {
-        let last = shared.feed.as_ref().and_then(|feed| feed.last_receipt()?);
-        last.is_some_and(|receipt| self.store.known.is_foreign_to(receipt))
+    pub(super) fn may_found(&self, shared: &Shared) -> bool {
+        self.is_released(shared) == Some(true)
+    }
+
+    /// Whether this node must stay out of the stored map's cluster, for the sake of the log on its disk.
+    fn is_stranger(&self, shared: &Shared) -> bool {
+        self.store.known.map().is_some() && self.is_released(shared) == Some(false)
+    }
+
+    /// A disk that hangs must stop nothing but its log. So a node that cannot tell still joins a cluster in use, if that
+    /// needs it or the disk is late enough to be named. Its label then refuses whatever would cost records.
+    pub(super) fn may_join(&mut self, shared: &Shared, replica: &Replica) -> bool {
+        let since = *self.comeback.started_at.get_or_insert(shared.now);
+        let is_needed = || replica.map().is_some_and(|map| !map.has_placed_every_replica());
+        match self.is_released(shared) {
+            Some(_) => !self.is_stranger(shared),
+            None => !self.store.known.is_unused && (shared.now >= since + DISK_LAG_MAX || is_needed()),
+        }
     }
 
     fn may_need_comeback(&self, shared: &Shared, replica: &Replica) -> bool {
-        let has_no_way_in = || self.store.known.map().is_some() || !self.may_found(shared);
+        let stored = &self.store.known;
+        let is_shut = stored.map().is_none() && !stored.is_open_to_founders();
+        let has_no_way_in = || stored.map().is_some() || is_shut || !self.may_found(shared);
         // One that keeps no log can only begin anew for an operator, so it leads only if the cluster is stuck.
-        shared.feed.as_ref().map_or(self.obstacle.is_some(), |feed| feed.last_receipt().is_some())
+        let can_tell = |feed: &Feed| feed.stakes().is_some() || feed.trouble(shared.now).is_some();
+        shared.feed.as_ref().map_or(self.obstacle.is_some() || is_shut, can_tell)
             && self.store.has_answered()
             && (self.obstacle.is_some()
-                || (self.is_stranger(shared) && self.store.known.is_unused)
+                || (self.is_stranger(shared) && stored.is_unused)
                 || (replica.map().is_none() && has_no_way_in()))
     }
 
@@ -98,7 +113,6 @@ impl Reconfiguration {
             sealed: self.sealed_for(replica),
             stock: attending.last.as_ref().and_then(|(_, stock)| stock.clone()),
             checkpoints: attending.checkpoints.clone(),
-            unused_log: attending.unused_log,
             result,
         })))
     }
@@ -121,7 +135,7 @@ impl Reconfiguration {
             Step::Seal(_) => 1,
             Step::Catalog(..) => 2,
             Step::Load(_) => 3,
-            Step::Receive(_) => 4,
+            Step::Receive(..) => 4,
         };
         if (epoch, place) <= self.comeback.attending.step {
             return Ok(());
@@ -138,7 +152,7 @@ impl Reconfiguration {
             }
             Step::Catalog(origin, cut) => Ok(Some(Errand::Catalog(origin, cut))),
             Step::Load(loading) => self.make_room(shared, replica, outbox, epoch, *loading),
-            Step::Receive(receipt) => Ok(Some(Errand::Receive(receipt))),
+            Step::Receive(receipt, released) => Ok(Some(Errand::Receive(receipt, released))),
         };
         self.comeback.attending.begin(shared, errand);
         Ok(())
@@ -155,6 +169,7 @@ impl Reconfiguration {
     ) -> Result<Option<Errand>, String> {
         let catalog = Catalog::decode(&catalog).ok_or("the list of tables is malformed")?;
         let mut metadata = catalog.into_metadata(map.began);
+        metadata.is_mending = receipt.claim.cut.is_some() && Rule::P21.holds();
         metadata.receipt = Some(receipt).filter(|it| !it.is_blank());
         let me = map.index_of(shared.me.id).filter(|_| metadata.suits(&map)).ok_or("the map does not fit")?;
         if let Some(((cluster, _), _)) = replica.life() {

@@ -13,11 +13,13 @@ use farline_verbs::Outbox;
 
 impl Reconfiguration {
     pub(super) fn tick(&mut self, shared: &mut Shared, replica: &mut Replica, outbox: &mut Outbox) {
-        let is_stranger = self.is_stranger(shared);
+        let may_join = self.may_join(shared, replica);
         let (Some(detector), Some(opened)) = (&mut self.detector, replica.opened.clone()) else {
             return self.bootstrap.await_first_map(shared, &mut self.store);
         };
-        self.receipts.tick(shared, replica, &detector.nodes, outbox);
+        let stored = Some(&self.store.known).filter(|it| it.named_cluster() == Some(opened.map.cluster));
+        let released = opened.lineage.released().chain(stored.into_iter().flat_map(|it| it.released()));
+        self.receipts.tick(shared, replica, &detector.nodes, released, outbox);
         let (map, now) = (&opened.map, shared.clock.now);
         let me = map.index_of(shared.me.id);
         let is_witness = me.is_some_and(|me| map.witnesses().contains(&me));
@@ -37,7 +39,7 @@ impl Reconfiguration {
         }
         if has_left(&shared.me, map) {
             self.exit_at.get_or_insert(shared.now + FAREWELL);
-        } else if me.is_none() && !shared.me.draining && !is_stranger && shared.now >= self.next_application {
+        } else if me.is_none() && !shared.me.draining && may_join && shared.now >= self.next_application {
             self.next_application = shared.now + POLL_INTERVAL;
             if shared.now >= self.stays_out_until || !map.has_placed_every_replica() {
                 apply_to_join(shared, outbox, map);

@@ -76,6 +76,8 @@ pub struct Sequencer {
     settled: Option<CutNumber>,
     /// The receipt that the next cut is to carry.
     issued: Option<Issue>,
+    /// P21: whether changes may begin, if the cluster has come back.
+    pub is_mended: bool,
     /// No cut is drafted before this.
     next_draft: Time,
     /// The last draft, if that has been put aside, and until when it may be.
@@ -109,6 +111,7 @@ impl Sequencer {
             unsettled_responses: VecDeque::new(),
             settled: None,
             issued: None,
+            is_mended: false,
             next_draft: Time::ZERO,
             aside: None,
             overlap_interval: overlap_interval(role.map.active().count()),
@@ -298,7 +301,7 @@ impl Sequencer {
         draft.note_if_unchanged(role, last_change);
         let owed = self.commands.carry_out_waiting(shared, role, &mut draft, &mut self.sessions);
         self.sessions.end_draft(shared.now, &mut draft);
-        receipts::add_to(&mut draft, &role.map, self.issued.take());
+        receipts::add_to(&mut draft, &role.map, self.issued.take(), self.is_mended);
         if owed.is_empty()
             && draft.may_be_put_aside()
             && draft.combiner.expects_a_batch()

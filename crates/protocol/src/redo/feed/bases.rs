@@ -19,6 +19,8 @@ use std::time::Duration;
 
 /// The node has at least this long for its other work between two pieces.
 const PIECE_INTERVAL: Duration = Duration::from_millis(1);
+/// P21: while updates wait for the bases, it copies so many pieces at a time.
+const MENDING_PIECES: u64 = 16;
 /// P3: a base is renewed when the log since it began is so many times the node's tables.
 const RENEWAL_FACTOR: u64 = 2;
 /// A renewal copies at most so many bytes for each of the log, so that it takes no more than a share of the disk.
@@ -43,6 +45,10 @@ impl Feed {
         if now >= self.bases.next_turn {
             self.table_bytes = source.metadata.shard_bytes().saturating_mul(source.served.len() as u64);
             let has_more = self.may_begin() && self.write_bases(source);
+            // P21: no update needs the disk meanwhile, so it is kept busy.
+            if source.metadata.is_mending && 2 * self.bases.unsent_bytes >= self.sizes.window_bytes {
+                self.send();
+            }
             self.bases.next_turn = now + if has_more { PIECE_INTERVAL } else { SYNC_INTERVAL };
         }
         // The node's ticks are enough for all but the next piece.
@@ -73,7 +79,8 @@ impl Feed {
         if let Some(scan) = self.bases.scan.filter(|scan| !source.served.contains(&scan.shard)) {
             self.end(scan.shard);
         }
-        let (cut, mut room_bytes) = (source.metadata.cut, self.sizes.piece_bytes);
+        let pieces = if source.metadata.is_mending { MENDING_PIECES } else { 1 };
+        let (cut, mut room_bytes) = (source.metadata.cut, pieces * self.sizes.piece_bytes);
         // The catalog is small, and nothing is covered without it.
         if !self.tips.contains_key(&CATALOG) {
             self.write_catalog(source);
@@ -91,7 +98,8 @@ impl Feed {
             match source.metadata.tables.range(scan.table..).next() {
                 None => self.end_base(scan.shard, cut, scan.began_at_bytes),
                 Some((&table, entry)) if !is_busy && !is_ahead => {
-                    let bytes = self.copy(cut, (entry.shape, (source.region)(table)), &mut scan, room_bytes);
+                    let most_bytes = room_bytes.min(self.sizes.piece_bytes);
+                    let bytes = self.copy(cut, (entry.shape, (source.region)(table)), &mut scan, most_bytes);
                     (room_bytes, self.bases.scan) = (room_bytes.saturating_sub(bytes), Some(scan));
                 }
                 Some(_) => {

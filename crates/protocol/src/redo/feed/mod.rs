@@ -16,8 +16,9 @@ use super::queue::Queue;
 use crate::Time;
 use crate::map::{Loss, Map};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, ShardId};
+use crate::model::job::StateId;
 use crate::model::reach::{CATALOG, Keep, Origin, Reach};
-use crate::model::receipt::Receipt;
+use crate::model::receipt::{Receipt, Stake};
 use crate::timing::{DISK_LAG_MAX, DISK_RETRY_INTERVAL};
 use crate::wire::log::{Chunk, Cursor};
 use progress::Progress;
@@ -63,8 +64,8 @@ pub struct Feed {
     wanted: CutNumber,
     next_sync: Time,
     report: Report,
-    /// The last that it has sent, and how many there have been.
-    instructions: (Instructions, u64),
+    /// The last that it has been given, whether it has yet to send those, and how many it has sent.
+    instructions: (Instructions, bool, u64),
     /// How many errands it has sent.
     errands: u64,
     /// When every chain has last ended, and why, until all have been made good.
@@ -115,6 +116,7 @@ impl Feed {
             tracing::info!("the redo log is whole again");
         }
         self.report = report;
+        self.send_instructions();
     }
 
     /// What the disk's synced chains reach in the node's present cluster and history, in rising order.
@@ -136,14 +138,41 @@ impl Feed {
         self.sizes.floor_lag
     }
 
-    /// Sends these on if they are new, and the writer has taken the last. So none pile up before a disk that hangs.
-    pub(crate) fn instruct(&mut self, receipt: Option<&Arc<Receipt>>, keep: Option<Keep>) {
-        let (last, sent) = &self.instructions;
-        if *sent == self.report.instructions && (last.receipt.as_ref(), last.keep) != (receipt, keep) {
-            let instructions = Instructions { receipt: receipt.cloned(), keep };
-            self.queue.parcels.push_back(Parcel(Contents::Instructions(instructions.clone())));
-            self.instructions = (instructions, sent + 1);
+    /// Takes what the receipts ask of the disk. The cluster has `released` so much.
+    pub(crate) fn instruct(
+        &mut self,
+        receipt: Option<&Arc<Receipt>>,
+        released: impl Iterator<Item = Stake>,
+        keep: Option<Keep>,
+    ) {
+        let (last, is_unsent, _) = &mut self.instructions;
+        if (last.receipt.as_ref(), last.keep) != (receipt, keep) {
+            (last.receipt, last.released, last.keep, *is_unsent) =
+                (receipt.cloned(), released.collect(), keep, true);
         }
+        self.send_instructions();
+    }
+
+    /// P19: has the disk note that this checkpoint has taken the place of its log.
+    pub(crate) fn replace_by(&mut self, checkpoint: StateId) {
+        let (last, is_unsent, _) = &mut self.instructions;
+        *is_unsent |= last.replaced_by.replace(checkpoint).is_none();
+        self.send_instructions();
+    }
+
+    /// It waits until the writer has taken the last. So none pile up before a disk that hangs.
+    fn send_instructions(&mut self) {
+        let (last, is_unsent, sent) = &mut self.instructions;
+        if *is_unsent && *sent == self.report.instructions {
+            self.queue.parcels.push_back(Parcel(Contents::Instructions(last.clone())));
+            (*is_unsent, *sent) = (false, *sent + 1);
+        }
+    }
+
+    /// Whether the disk has done all that it was told, or has tried to.
+    pub(crate) fn has_followed_instructions(&self) -> bool {
+        let (_, is_unsent, sent) = self.instructions;
+        !is_unsent && sent == self.report.instructions
     }
 
     /// Has the disk do something for a recovery, once it has written all that is queued.
@@ -158,9 +187,9 @@ impl Feed {
         (outcome, outcome.map_or(0, |it| it.number) == self.errands)
     }
 
-    /// Once the disk's label has been read: its receipt, if that names a cut.
-    pub(crate) fn last_receipt(&self) -> Option<Option<&Receipt>> {
-        self.report.last_receipt.as_ref().map(Option::as_deref)
+    /// P18: what the disk's log stands for, once its label has been read.
+    pub(crate) fn stakes(&self) -> Option<&[Stake]> {
+        self.report.stakes.as_deref()
     }
 
     /// What the log takes on the disk.

@@ -168,8 +168,8 @@ fn a_second_cluster_takes_nobodys_records() {
     let (mut rig, table, _) =
         after_two_changes(Rig::with_settings(5, Settings { founders: 3, ..Settings::default() }));
     let first = Arc::clone(rig.map());
-    // Its epochs are the higher.
-    rig.configuration = Configuration { proposed: first.epoch, ..Configuration::default() };
+    // The store has gone back to before the first was founded. The second's epochs are the higher.
+    rig.configuration = Configuration { proposed: first.epoch, ..Configuration::for_founding() };
     (6..=8).for_each(|node| rig.start(node));
     rig.run_until(FAILOVER_MS, |rig| rig.configuration.map().is_some() && !rig.configuration.is_unused);
     watch(&mut rig, 3);
@@ -194,7 +194,7 @@ fn the_store_names_each_set_of_nodes_that_it_has_displaced() {
     let losers = Map { cluster: !first, ..Map::clone(backup.map().expect("it had been founded")) };
     rig.configuration = Configuration {
         displaced: vec![Arc::new(Opened::first(Arc::new(losers)))],
-        ..Configuration::default()
+        ..Configuration::for_founding()
     };
     (6..=8).for_each(|node| rig.start(node));
     rig.run_until(FAILOVER_MS, |rig| rig.configuration.map().is_some() && !rig.configuration.is_unused);

@@ -173,7 +173,8 @@ impl Rig {
         Rig::begin_with(first, settings, |_| true)
     }
 
-    fn begin_with(first: Map, settings: Settings, is_alive: impl Fn(u16) -> bool) -> Rig {
+    fn begin_with(mut first: Map, settings: Settings, is_alive: impl Fn(u16) -> bool) -> Rig {
+        first.members.iter_mut().for_each(|founder| founder.keeps_log = settings.redo.is_some());
         let map = Arc::new(first);
         let opened = Some(Arc::new(Opened::first(Arc::clone(&map))));
         let mut rig = Rig {
@@ -221,7 +222,7 @@ impl Rig {
     /// The same, for one that describes itself otherwise than the rest.
     pub fn start_as(&mut self, number: u16, change: impl FnOnce(&mut Member)) {
         let (id, memory) = (NodeId(1000 * self.now_ms + u64::from(number)), Memory::default());
-        let mut me = Member { id, ..member(number) };
+        let mut me = Member { id, keeps_log: self.settings.redo.is_some(), ..member(number) };
         change(&mut me);
         let predecessor = self.last_words.get(&number).copied();
         let host = Host {

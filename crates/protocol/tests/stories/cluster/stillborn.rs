@@ -24,7 +24,7 @@ fn a_cluster_that_has_had_a_table_waits_for_its_members() {
 /// The nodes have drawn a first map, under which none has heard from another.
 fn founded_behind_a_firewall() -> Rig {
     let mut rig = Rig::with_only(5, &[]);
-    rig.configuration.opened = None;
+    (rig.configuration.opened, rig.configuration.may_found) = (None, true);
     rig.hold(|_| true);
     (1..=5).for_each(|node| rig.start(node));
     rig.run_until(FAILOVER_MS, |rig| rig.configuration.map().is_some());

@@ -20,7 +20,6 @@ pub struct Attending {
     pub ended_in: Option<u64>,
     /// As its settings say.
     pub checkpoints: Vec<Marked>,
-    pub unused_log: Option<u64>,
 }
 
 impl Attending {

@@ -1,8 +1,8 @@
 //! The node that looks for a way back, and begins a round when it has found one.
 
+use super::findings::{Findings, list};
 use super::muster::{ADDRESSES_MAX, Muster};
 use super::round::{Round, Setback};
-use super::verdict::{Findings, list};
 use crate::Time;
 use crate::map::Configuration;
 use crate::node::context::Shared;

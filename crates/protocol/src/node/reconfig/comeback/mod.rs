@@ -1,10 +1,11 @@
 //! Brings the cluster back from its disks, by rules P10 to P14 of `docs/design/coming-back.md`.
 //!
 //! A node that finds no way for a map to open may become the `leader`. That keeps a `muster` of all the nodes that it
-//! can find, comes to a `verdict` on their answers, and tells operators the `prospect`. If the verdict allows, it takes them
+//! can find, makes `findings` of their answers, comes to a `verdict` on those, and tells operators the `prospect`. If the verdict allows, it takes them
 //! through a `round`. Every node is `attending`, and does what each step asks.
 
 mod attending;
+mod findings;
 mod leader;
 mod muster;
 mod prospect;
@@ -29,6 +30,8 @@ pub struct Comeback {
     pub attending: Attending,
     /// Whether its log keeps it out of a cluster that has served.
     pub is_kept_out: bool,
+    /// When the node first looked at its disk.
+    pub started_at: Option<Time>,
     leader: Option<Leader>,
     /// When it is to begin leading, unless another calls first.
     leads_at: Option<Time>,
@@ -38,11 +41,7 @@ pub struct Comeback {
 
 impl Comeback {
     pub fn new(settings: &Settings) -> Comeback {
-        let attending = Attending {
-            checkpoints: settings.checkpoints.clone(),
-            unused_log: settings.unused_log,
-            ..Attending::default()
-        };
+        let attending = Attending { checkpoints: settings.checkpoints.clone(), ..Attending::default() };
         Comeback { attending, ..Comeback::default() }
     }
 

@@ -1,14 +1,25 @@
 //! What an operator is told of a cluster that cannot come back by itself (P10 and P14).
 
-use super::verdict::{Findings, Verdict, list};
+use super::findings::{Findings, list};
+use super::verdict::Verdict;
 use crate::model::ids::MemberIndex;
 use crate::wire::comeback::{Order, Phase, Prospect};
 
+/// So many disks' failures are told.
+const FAILURES_MAX: usize = 5;
+
 impl Findings<'_> {
     /// It waits for this `reason`. The options are the mildest with which `farline recover` would go ahead.
-    pub fn prospect(&self, reason: String) -> Prospect {
-        let rolls = self.receipt().map(|receipt| vec![&receipt.roll, &receipt.former]);
-        let missing = self.missing(&rolls.unwrap_or_default());
+    pub fn prospect(&self, mut reason: String) -> Prospect {
+        let receipt = self.receipt().ok();
+        let (rolls, found) =
+            receipt.map(|it| (vec![&it.roll, &it.former], self.witnesses(it).1)).unwrap_or_default();
+        let mut missing = self.missing(&rolls, &found);
+        missing.extend(self.unaccounted().chain(self.failures().map(|(address, _)| address)));
+        for (address, error) in self.failures().take(FAILURES_MAX) {
+            reason += &format!("; the disk at {address} has failed: {error}");
+        }
+        let missing = Vec::from_iter(missing);
         let (without, plain) = (missing.clone(), Order::default());
         let orders = [
             plain.clone(),
@@ -18,18 +29,29 @@ impl Findings<'_> {
             Order { without, is_empty: true, ..plain },
         ];
         let way = orders.iter().find_map(|order| Some((order, self.verdict(Some(order)).ok()?)));
+        let are_logs_away = !missing.is_empty() || (receipt.is_none() && self.stored.awaits_redo_logs());
+        let is_last_resort = |verdict: &Verdict| match verdict.state {
+            Some(_) => !verdict.is_proven && !verdict.outsiders.is_empty(),
+            None => {
+                are_logs_away
+                    || self
+                        .stakes()
+                        .any(|it| !it.is_among(verdict.receipt.contents().chain(self.void(&verdict.receipt))))
+            }
+        };
+        let any_checkpoint = || self.present.iter().flat_map(|it| &it.checkpoints).map(|it| it.state).max();
+        let later_checkpoint = way
+            .as_ref()
+            .map_or_else(|| any_checkpoint().filter(|_| self.is_vacant()), |(_, it)| it.later_checkpoint);
         Prospect {
-            // A disk that cannot be read may have one.
-            is_without_logs: self.map.is_some()
-                && self.receipts().next().is_none()
-                && !self.has_strange_logs()
-                && !self.has_unused_logs()
-                && self.present.iter().all(|it| it.has_succeeded()),
+            is_without_logs: self.is_without_logs(),
+            is_vacant: self.is_vacant(),
+            is_last_resort: way.as_ref().map_or(are_logs_away, |(_, verdict)| is_last_resort(verdict)),
             phase: Phase::Waiting,
             reason,
             missing,
             nodes: self.present.iter().map(|it| it.member.address).collect(),
-            later_checkpoint: way.as_ref().and_then(|(_, it)| Some(it.later_checkpoint?.to_string())),
+            later_checkpoint: later_checkpoint.map(|it| it.to_string()),
             options: way.as_ref().map_or(Vec::new(), |(order, _)| options(order)),
             recovery_loses: way.map(|(_, verdict)| self.recovery_loses(&verdict)),
             salvage_loses: self.salvage_loses(),
@@ -41,16 +63,16 @@ impl Findings<'_> {
         let Some((_, cut)) = verdict.state else { return "every table".into() };
         let last_change = self.living().filter_map(|it| it.life).map(|it| it.last_change).max();
         match last_change.filter(|&last| last > cut) {
-            _ if let Some(checkpoint) = verdict.later_checkpoint => {
-                format!("all updates after cut {cut}, even those that checkpoint {checkpoint} has saved")
-            }
-            _ if self.may_be_outdated() => {
+            _ if verdict.may_be_outdated => {
                 format!(
                     "all updates after cut {cut}, even any that a later cluster has saved without these logs"
                 )
             }
+            _ if let Some(checkpoint) = verdict.later_checkpoint => {
+                format!("all updates after cut {cut}, even those that checkpoint {checkpoint} has saved")
+            }
             _ if !verdict.is_proven => {
-                format!("all updates after cut {cut}, even some that `sync` has confirmed")
+                format!("all updates after cut {cut}, perhaps even some that `sync` has confirmed")
             }
             Some(last) => {
                 format!("the updates of cuts {} to {last}, which `sync` has not confirmed", cut.next())

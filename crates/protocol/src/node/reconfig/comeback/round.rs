@@ -2,15 +2,16 @@
 //!
 //! Any step may be its last. Nothing on the disks is given up before the new cluster has bases of its own.
 
+use super::findings::{Findings, list};
 use super::muster::Muster;
-use super::verdict::{Findings, Verdict, list};
+use super::verdict::Verdict;
 use crate::Time;
 use crate::map::{Configuration, Map, Member};
 use crate::model::history::History;
 use crate::model::ids::{Epoch, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
 use crate::model::reach::{CATALOG, Origin};
-use crate::model::receipt::{DiskId, Receipt};
+use crate::model::receipt::{DiskId, Receipt, Stake};
 use crate::model::stop::Bequest;
 use crate::node::context::Shared;
 use crate::node::reconfig::participant::announce;
@@ -60,9 +61,14 @@ pub struct Round {
     /// The new cluster's members, and what each has said once it was sealed.
     members: Vec<Member>,
     sealed: Vec<Attendance>,
-    /// The newest receipt when it began.
+    /// P18: what the nodes that take no part had said before. Their disks still show who has ended.
+    outsiders: Vec<Attendance>,
+    /// The newest receipt, and what the new cluster releases.
     last: Arc<Receipt>,
+    released: Vec<Stake>,
     shard_count_min: u16,
+    /// Whether the state that comes back has ever had a table. No restore is due then.
+    has_had_tables: bool,
     is_overruled: bool,
     /// What it loses, once R is known.
     pub loses: Option<String>,
@@ -96,15 +102,20 @@ impl Round {
             (epoch, shared.me.id, history.next(shared.random.u64(..)));
         tracing::warn!(%epoch, ordered = order.is_some(), "the cluster is to come back from its disks");
         store.swap(shared, value);
+        let (outsiders, insiders): (Vec<_>, Vec<_>) =
+            findings.present.iter().copied().partition(|it| verdict.outsiders.contains(&it.member.id));
         Round {
             began_at: shared.now,
             epoch,
             history,
             order,
-            members: findings.present.iter().map(|it| it.member.clone()).collect(),
+            members: insiders.iter().map(|it| it.member.clone()).collect(),
             sealed: Vec::new(),
+            outsiders: outsiders.into_iter().map(|it| Attendance { result: None, ..it.clone() }).collect(),
             last: Arc::clone(&verdict.receipt),
+            released: Vec::new(),
             shard_count_min,
+            has_had_tables: false,
             is_overruled: false,
             loses: None,
             stage: Stage::Epoch,
@@ -176,8 +187,9 @@ impl Round {
                     return Ok(format!("it waits for the disks at {nodes} to be sealed"));
                 }
                 self.sealed = answers.into_iter().flatten().cloned().collect();
-                let (stage, loses) = self.choose(shared, stored, muster)?;
-                self.loses = Some(loses);
+                let verdict = self.findings(stored).verdict(self.order.as_ref())?;
+                let (stage, loses) = self.choose(shared, stored, muster, verdict.clone())?;
+                (self.loses, self.last, self.released) = (Some(loses), verdict.receipt, verdict.released);
                 stage
             }
             Stage::Catalog(verdict, place) => match result(*place) {
@@ -187,6 +199,7 @@ impl Round {
                 Some(StepResult::Catalog(bytes)) => {
                     let catalog =
                         Catalog::decode(bytes).ok_or_else(|| String::from("the tables are malformed"))?;
+                    self.has_had_tables = catalog.facts.table_changes > 0;
                     self.load(shared, stored, muster, verdict, catalog)?
                 }
                 Some(_) => return Err(failure(*place).unwrap_or_default().into()),
@@ -196,7 +209,7 @@ impl Round {
                 if let Some(nodes) = awaited(&|place| result(place).is_some()) {
                     return Ok(format!("the nodes at {nodes} are loading their records"));
                 } else if Rule::P13.holds() && !receipt.is_blank() {
-                    self.ask_all(muster, |_| Step::Receive(Arc::clone(receipt)));
+                    self.ask_all(muster, |_| Step::Receive(Arc::clone(receipt), self.released.clone()));
                     Stage::Receipts(Arc::clone(map), Arc::clone(receipt))
                 } else {
                     Stage::Store(Arc::clone(map))
@@ -215,13 +228,14 @@ impl Round {
             }
             Stage::Store(map) => {
                 if store.can_swap(shared.now) {
-                    let mut value = stored.come_back(map, &self.last);
+                    let mut value = stored.come_back(map, &self.last, &self.released);
+                    value.is_for_restore &= !self.has_had_tables;
                     if let Some(order) = self.order.as_ref().filter(|order| order.is_empty) {
                         value.is_for_restore = order.shards_for_restore.is_some();
                         // A checkpoint that a stop has left beside the logs is now due as any other.
                         let left =
                             stored.stopped.clone().filter(|it| order.resumes_stop && it.checkpoint.is_some());
-                        value.stopped = left.map(|it| Bequest { is_in_log: false, ..it });
+                        value.stopped = left.map(|it| Bequest { is_in_log: false, cluster: None, ..it });
                     }
                     store.swap(shared, value);
                 }
@@ -241,7 +255,7 @@ impl Round {
     }
 
     fn findings<'a>(&'a self, stored: &'a Configuration) -> Findings<'a> {
-        Findings::new(stored, self.sealed.iter().collect(), self.shard_count_min)
+        Findings::new(stored, self.sealed.iter().chain(&self.outsiders).collect(), self.shard_count_min)
     }
 
     /// P12, by what the disks have said since they were sealed. It also says what is lost.
@@ -250,9 +264,9 @@ impl Round {
         shared: &mut Shared,
         stored: &Configuration,
         muster: &mut Muster,
+        verdict: Verdict,
     ) -> Result<(Stage, String), Setback> {
         let findings = self.findings(stored);
-        let verdict = findings.verdict(self.order.as_ref())?;
         if verdict.receipt.number.history >= self.history {
             return Err(String::from("a later history has begun").into());
         }
@@ -266,9 +280,10 @@ impl Round {
             catalog.facts.next_table = Metadata::new(shared.random.u64(..)).next_table;
             return Ok((self.load(shared, stored, muster, &verdict, catalog)?, loses));
         };
-        let mut sources = Proof(&findings.stocks).sources((origin, cut), CATALOG);
+        let (owners, found) = findings.witnesses(&verdict.receipt);
+        let mut sources = Proof(&found).sources((origin, cut), CATALOG);
         sources.retain(|&(_, last, _)| last == cut);
-        let place = findings.owners[shared.random.choice(sources).expect("some disk reaches R").0];
+        let place = owners[shared.random.choice(sources).expect("some disk reaches R").0];
         self.ask(muster, place, Step::Catalog(origin, cut));
         Ok((Stage::Catalog(verdict, place), loses))
     }
@@ -300,10 +315,14 @@ impl Round {
         let mut map = Map::first_with_shards(cluster, epoch, shard_count, self.members.clone());
         (map.history, map.began, map.losses) = (history, history.first_cut(), catalog.facts.losses.clone());
         map.waits_for_all |= stored.map().is_some_and(|old| old.waits_for_all);
+        let (owners, found) = findings.witnesses(&verdict.receipt);
         let chains_of = |shard: ShardId| match verdict.state {
-            Some(state) => Vec::from_iter(Proof(&findings.stocks).sources(state, shard).into_iter().map(
-                |(stock, cut, is_whole)| (MemberIndex(findings.owners[stock] as u16), Some(cut), is_whole),
-            )),
+            Some(state) => Vec::from_iter(
+                Proof(&found)
+                    .sources(state, shard)
+                    .into_iter()
+                    .map(|(stock, cut, is_whole)| (MemberIndex(owners[stock] as u16), Some(cut), is_whole)),
+            ),
             None => Vec::from_iter(map.placement(shard).holders.iter().map(|&member| (member, None, true))),
         };
         let chains = Vec::from_iter(map.shard_ids().map(chains_of));

@@ -10,7 +10,7 @@ use crate::node::context::{Role, Shared};
 use crate::node::sequencer::draft::Draft;
 use crate::node::sequencer::sessions::Sessions;
 use crate::wire::message::{
-    BOOTSTRAPPED_ANEW, Command, Fence, MAP_IS_CHANGING, Rejection, Response, why_no_updates,
+    BOOTSTRAPPED_ANEW, Command, Fence, MAP_IS_CHANGING, MENDING, Rejection, Response, why_no_updates,
 };
 use std::sync::Arc;
 
@@ -107,6 +107,18 @@ impl Commands {
                     && self.stopping.is_under_way(shared.now, draft) =>
             {
                 return Ok(Some(Owed::Recalled(session)));
+            }
+            Command::Create(_)
+            | Command::Grow(..)
+            | Command::Rename(..)
+            | Command::Install { .. }
+            | Command::Drop(_)
+            | Command::Restore(_)
+            | Command::Restored(..)
+            | Command::Join { .. }
+                if draft.metadata.is_mending && draft.metadata.stop.is_none() =>
+            {
+                return Err(Response::NotNow(MENDING.into()).into());
             }
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
             Command::Create(_)

@@ -38,11 +38,11 @@ impl Stopping {
         sessions: &mut Sessions,
         (attempt, step): (JobId, StopStep),
     ) -> Result<bool, Rejection> {
-        let (stop, own) = (draft.metadata.stop, Some(Stop { attempt, is_final: false }));
+        let (stop, own) = (draft.metadata.stop, Some(Stop { attempt, is_final: false, replaces_logs: None }));
         match step {
             _ if stop.is_some_and(|stop| stop.is_final && stop.attempt == attempt) => {}
             _ if stop.is_some_and(|stop| stop.is_final) => return Err(Rejection::Stopping),
-            StopStep::Finish(saved)
+            StopStep::Finish(saved, _)
                 if stop != own && (role.map.makes_cuts() || draft.metadata.cut > saved) =>
             {
                 return Err(Rejection::Invalid(OVERTAKEN.into()));
@@ -70,7 +70,9 @@ impl Stopping {
             _ if stop != own => {}
             StopStep::Renew => self.renewed = Some(shared.now),
             StopStep::CallOff => draft.record(Event::Stop(None)),
-            StopStep::Finish(_) => draft.record(Event::Stop(Some(Stop { attempt, is_final: true }))),
+            StopStep::Finish(_, replaces_logs) => {
+                draft.record(Event::Stop(Some(Stop { attempt, is_final: true, replaces_logs })))
+            }
         }
         Ok(true)
     }

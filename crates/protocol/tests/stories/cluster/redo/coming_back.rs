@@ -13,10 +13,10 @@ use farline_protocol::wire::layout::{CONTROL, control};
 use farline_protocol::wire::message::Request;
 use std::sync::Arc;
 
-const ALL: [u16; 5] = [1, 2, 3, 4, 5];
+pub const ALL: [u16; 5] = [1, 2, 3, 4, 5];
 
 impl Story {
-    fn with_five() -> Story {
+    pub fn with_five() -> Story {
         let mut story =
             Story::on(Rig::with_many_shards_and(5, Settings { redo: Some(roomy()), ..small_steps() }));
         story.update(5);
@@ -33,7 +33,7 @@ impl Story {
     }
 
     #[track_caller]
-    fn await_all_durable(&mut self) {
+    pub fn await_all_durable(&mut self) {
         let last = self.additions.values().flatten().copied().max().max(Some(self.rig.map().began));
         self.await_that(8000, |story| {
             let sequencer = story.rig.witnesses()[0];
@@ -42,7 +42,7 @@ impl Story {
         });
     }
 
-    fn cut_power_of(&mut self, nodes: &[u16]) {
+    pub fn cut_power_of(&mut self, nodes: &[u16]) {
         for &node in nodes {
             self.rig.crash(node);
             self.writers.remove(&node);
@@ -52,25 +52,31 @@ impl Story {
     }
 
     /// Only its disk can show that the last process at its address has ended.
-    fn reboot(&mut self, nodes: &[u16]) {
+    pub fn reboot(&mut self, nodes: &[u16]) {
         let network = self.rig.now_ms;
         nodes.iter().for_each(|&node| self.rig.start_as(node, |member| member.network = network));
     }
 
-    fn prospect(&mut self) -> Option<Prospect> {
+    /// Whether the sequencer has yet to let changes in.
+    pub fn is_mending(&mut self) -> bool {
+        let sequencer = self.rig.witnesses()[0];
+        self.rig.host(sequencer).node.metadata().is_none_or(|it| it.is_mending)
+    }
+
+    pub fn prospect(&mut self) -> Option<Prospect> {
         self.rig.hosts.values().find_map(|host| host.node.prospect().cloned())
     }
 
     /// The cluster must stay as it is, and say why.
     #[track_caller]
-    fn await_operator(&mut self) -> Prospect {
+    pub fn await_operator(&mut self) -> Prospect {
         let before = self.rig.configuration.map().cloned();
         self.run(9000);
         assert_eq!(self.rig.configuration.map().map(|it| it.cluster), before.map(|it| it.cluster));
         self.prospect().filter(|it| it.phase == Phase::Waiting).expect("it says what it waits for")
     }
 
-    fn order(&mut self, without: &[u16], order: Order) {
+    pub fn order(&mut self, without: &[u16], order: Order) {
         let without = without.iter().map(|&node| crate::member(node).address).collect();
         let order = Order { outage: self.rig.configuration.outage(), without, ..order };
         for node in Vec::from_iter(self.rig.hosts.keys().copied()) {
@@ -79,7 +85,7 @@ impl Story {
     }
 
     #[track_caller]
-    fn refusal_of(&mut self, without: &[u16]) -> String {
+    pub fn refusal_of(&mut self, without: &[u16]) -> String {
         self.order(without, Order::default());
         self.run(700);
         self.prospect().and_then(|it| it.refusal).expect("it is refused")
@@ -87,12 +93,13 @@ impl Story {
 
     /// Waits for a new cluster, and returns R. Every record must be as it was after that, and must take updates.
     #[track_caller]
-    fn await_comeback(&mut self) -> CutNumber {
+    pub fn await_comeback(&mut self) -> CutNumber {
         let old = self.rig.maps.last().map(|(_, map)| map.cluster);
         self.await_that(15_000, |story| {
             story.rig.configuration.map().is_some_and(|it| Some(it.cluster) != old)
         });
         self.run(100);
+        self.await_that(8000, |story| !story.is_mending());
         self.rig.client = ClientEngine::new(self.rig.now_ms);
         self.rig.client.introduce(self.rig.configuration.addresses());
         self.rig.describe();
@@ -109,31 +116,31 @@ impl Story {
     }
 
     #[track_caller]
-    fn assert_records(&mut self) {
+    pub fn assert_records(&mut self) {
         let expected = (0..RECORDS).map(|id| self.additions[&(self.table.table, id)].len() as u64);
         assert_eq!(self.rig.read_at(self.table, 0..RECORDS, None), Ok(Vec::from_iter(expected)));
     }
 
-    fn label(&mut self, node: u16) -> Label {
+    pub fn label(&mut self, node: u16) -> Label {
         Label::read(&mut self.disk(node).after_power_cut()).expect("it has a label")
     }
 
     /// Lets a recovery come as far as this step, which reaches no node.
-    fn hold_at(&mut self, is_step: fn(&Step) -> bool) {
+    pub fn hold_at(&mut self, is_step: fn(&Step) -> bool) {
         self.rig.hold(move |message| {
             matches!(message.request(), Some(Request::Summons(it)) if it.step.as_ref().is_some_and(|it| is_step(&it.2)))
         });
     }
 }
 
-fn roomy() -> Sizes {
+pub fn roomy() -> Sizes {
     Sizes { queue_bytes: 1 << 20, file_bytes: 20_000, ..sizes() }
 }
 
 stories! {
-    P10: the_roll_stands_for_a_map_that_the_store_has_lost,
+    P18: the_roll_stands_for_a_map_that_the_store_has_lost,
     P10: it_never_goes_back_by_itself_while_a_member_lives,
-    P10: a_node_keeps_its_log_out_of_a_cluster_that_knows_nothing_of_it,
+    P18: a_node_keeps_its_log_out_of_a_cluster_that_knows_nothing_of_it,
     P10: a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log,
     P11: the_disks_and_the_living_members_are_sealed_before_a_cut_is_chosen,
     P12: a_minority_of_the_disks_proves_nothing,
@@ -174,15 +181,18 @@ fn an_idle_cluster_comes_back_with_nothing_to_copy() {
     assert!(first.short_shards() == 0 && !first.is_rebuilding());
 }
 
+/// It has been emptied, or has gone back to before the cluster was founded.
 fn the_roll_stands_for_a_map_that_the_store_has_lost() {
-    let mut story = Story::with_five();
-    story.cut_power_of(&ALL);
-    story.rig.configuration = Configuration::default();
-    story.disks =
-        std::mem::take(&mut story.disks).into_iter().map(|(node, disk)| (node + 10, disk)).collect();
-    story.reboot(&[11, 12, 13, 14, 15]);
-    story.await_comeback();
-    story.await_all_durable();
+    for store in [Configuration::default(), Configuration::for_founding()] {
+        let mut story = Story::with_five();
+        story.cut_power_of(&ALL);
+        story.rig.configuration = store;
+        story.disks =
+            std::mem::take(&mut story.disks).into_iter().map(|(node, disk)| (node + 10, disk)).collect();
+        story.reboot(&[11, 12, 13, 14, 15]);
+        story.await_comeback();
+        story.await_all_durable();
+    }
 }
 
 fn a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log() {
@@ -190,7 +200,13 @@ fn a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log() {
     let durable = story.update(1);
     story.await_all_durable();
     story.cut_power_of(&ALL);
-    let bequest = Bequest { checkpoint: Some("earlier".into()), nodes: 5, shards: None, is_in_log: false };
+    let bequest = Bequest {
+        checkpoint: Some("earlier".into()),
+        nodes: 5,
+        shards: None,
+        is_in_log: false,
+        cluster: None,
+    };
     story.rig.configuration =
         Configuration { stopped: Some(bequest), is_for_restore: true, ..story.rig.configuration.cleared() };
     story.rig.configuration.given_up.clear();
@@ -309,6 +325,8 @@ fn a_cut_that_one_recovery_has_left_out_never_comes_back() {
     story.hung.clear();
     [1, 2, 3].into_iter().for_each(|node| story.rig.start(node));
     let old = story.rig.map().cluster;
+    story.await_operator();
+    story.order(&[], Order::default());
     story.await_that(15_000, |story| story.rig.map().cluster != old);
     story.cut_power_of(&[1, 2, 3]);
     story.disks.insert(1, away);
@@ -330,7 +348,7 @@ fn a_power_cut_at_any_step_of_a_recovery_does_no_harm() {
         |step| matches!(step, Step::Seal(_)),
         |step| matches!(step, Step::Catalog(..)),
         |step| matches!(step, Step::Load(_)),
-        |step| matches!(step, Step::Receive(_)),
+        |step| matches!(step, Step::Receive(..)),
     ];
     for is_step in steps {
         story.cut_power_of(&ALL);
@@ -388,7 +406,7 @@ fn a_salvage_begins_a_history_whose_receipts_do_without_the_disks_that_are_gone(
 fn a_node_keeps_its_log_out_of_a_cluster_that_knows_nothing_of_it() {
     let mut story = Story::with_five();
     story.cut_power_of(&ALL);
-    story.rig.configuration = Configuration::default();
+    story.rig.configuration = Configuration::for_founding();
     let (strangers, label) = ([11, 12, 13, 14, 15], story.label(1));
     story.reboot(&strangers);
     story.await_that(5000, |story| {
@@ -410,7 +428,7 @@ fn a_founder_with_an_empty_disk_does_not_take_the_place_of_the_cluster() {
     let mut story = Story::with_five();
     story.cut_power_of(&ALL);
     let founders = story.rig.map().members[1..].to_vec();
-    story.rig.configuration = Configuration { founders, ..Configuration::default() };
+    story.rig.configuration = Configuration { founders, ..Configuration::for_founding() };
     story.reboot(&[6]);
     story.await_that(5000, |story| story.rig.configuration.map().is_some());
     story.reboot(&ALL);

@@ -11,6 +11,8 @@ pub struct Disk {
     synced_names: BTreeSet<String>,
     /// The log's files can grow no more. One that is added to takes half of the bytes.
     pub is_full: bool,
+    /// No file can be made.
+    pub is_read_only: bool,
     /// The next sync of one of those fails, and what it was to sync turns to zeros.
     pub fails_a_sync: bool,
     /// What the log's files may take in all.
@@ -55,6 +57,9 @@ impl Files for Disk {
     }
 
     fn create(&mut self, name: &str) -> io::Result<()> {
+        if self.is_read_only {
+            return Err(ErrorKind::ReadOnlyFilesystem.into());
+        }
         assert!(!(is_log(name) && self.files.contains_key(name)), "{name} is written over");
         self.files.insert(name.into(), Vec::new());
         self.synced_bytes.remove(name);

@@ -118,7 +118,7 @@ fn condensed() -> (Story, CutNumber) {
     let mut story =
         Story::on(Rig::with_settings(3, Settings { log_bytes: 8000, redo: Some(sizes()), ..small_steps() }));
     story.rig.start_as(4, |member| member.memory_bytes = 0);
-    story.rig.run_until(2000, |rig| rig.is_active(4));
+    story.await_that(2000, |story| story.rig.is_active(4));
     story.rig.freeze(3);
     story.rig.run_until(6000, |rig| rig.cause(3) == Some(Cause::Lost));
     let mut missed = CutNumber(0);

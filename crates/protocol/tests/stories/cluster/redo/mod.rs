@@ -6,10 +6,13 @@ mod chains;
 mod coming_back;
 mod disk;
 mod endings;
+mod giving_up;
 mod holders;
+mod mending;
 mod receipts;
 mod sample;
 mod syncing;
+mod verdicts;
 
 use super::whole_records::add_to;
 use super::*;

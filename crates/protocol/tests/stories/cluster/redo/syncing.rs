@@ -7,12 +7,14 @@ use farline_protocol::timing::DESCRIPTION_HOLD;
 use farline_protocol::wire::message::{Command, NO_REDO_LOG, Rejection, Response};
 
 stories! {
+    P9: an_idle_cluster_confirms_nothing_on_the_strength_of_a_disk_that_has_died,
+    P9: nor_of_a_lost_machine,
     P9: an_idle_cluster_confirms_nothing_while_a_shard_is_on_two_of_its_disks,
 }
 
 impl Story {
     /// Does what `sync` does, for so long at most, and returns the last answer.
-    fn sync(&mut self, milliseconds: u64) -> Response {
+    pub fn sync(&mut self, milliseconds: u64) -> Response {
         let Response::Closed(cut) = self.rig.command(Command::NameCut) else { panic!("it names no cut") };
         let until = self.rig.now_ms + milliseconds;
         loop {
@@ -53,7 +55,7 @@ fn sync_names_the_disk_that_it_waits_for_and_returns_when_three_have_the_update(
     story.hung.clear();
     assert_eq!(story.sync(SOON_MS), Response::Done);
     story.assert_on_three_disks(cut);
-    assert_eq!(story.sync(0), Response::Done, "with nothing new, it waits for no disk");
+    assert_eq!(story.sync(SOON_MS), Response::Done, "with nothing new, it waits only for a receipt");
 }
 
 #[test]
@@ -71,6 +73,34 @@ fn a_cut_of_another_history_is_never_confirmed_and_a_cluster_without_a_log_says_
     let response = rig.ask(None, &Request::AwaitDurable(origin, CutNumber(1)));
     assert!(u128::from(rig.now_ms - asked_ms) < DESCRIPTION_HOLD.as_millis() / 2, "the answer was held");
     assert_eq!(response, Response::Rejected(Rejection::Invalid(NO_REDO_LOG.into())));
+}
+
+/// Nothing has changed, so only the call itself can show that.
+fn an_idle_cluster_confirms_nothing_on_the_strength_of_a_disk_that_has_died() {
+    let mut story = settled(5, sizes());
+    assert_eq!(story.sync(SOON_MS), Response::Done);
+    story.hung = vec![3];
+    story.assert_waits_for(3 * SOON_MS, ":3 on ");
+    story.hung.clear();
+    assert_eq!(story.sync(SOON_MS), Response::Done);
+}
+
+/// The node that takes the shard over has a full disk, and the lost one's last answer names the cut.
+fn nor_of_a_lost_machine() {
+    let mut story = settled(4, sizes());
+    let cut = story.update(1);
+    assert_eq!(story.sync(SOON_MS), Response::Done);
+    story.disk(4).is_full = true;
+    story.rig.hold(|message| matches!(message.request(), Some(Request::Log(_))));
+    story.rig.crash(3);
+    story.disks.remove(&3);
+    story.run(2 * SOON_MS);
+    assert_eq!(story.rig.map().members.len(), 4);
+    story.assert_waits_for(SOON_MS, "fewer than three machines");
+    story.rig.release();
+    story.disk(4).is_full = false;
+    assert_eq!(story.sync(8 * SOON_MS), Response::Done);
+    story.assert_on_three_disks(cut);
 }
 
 /// The node that takes the shard over has a full disk.
