@@ -6,15 +6,14 @@ import etcd
 from machines import boot, power_off, say, wait_until
 from recovery import follow_advice, serves
 from saving import start_all
-from world import PATIENCE_SECONDS, World, change_disk, insist
+from world import PATIENCE_SECONDS, World, change_disk
 
 WAYS = ["calm", "calm", "again", "staggered", "emptied", "empty", "old", "foreign"]
 
 
 def blackout(world: World, how: str) -> None:
     """Unless a disk has been changed, it gets no command but `start`."""
-    cluster, due = world.cluster, world.judge.due
-    insist("`sync` succeeded", lambda: cluster.command(world.members[0], "sync").status == 0)
+    cluster, due = world.cluster, world.sync()
     time.sleep(world.random.random())
     power_off(world.members)
     with world.load.held():

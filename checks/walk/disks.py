@@ -50,6 +50,23 @@ def image(machine: Machine) -> Path:
     return folder() / "images" / machine.name
 
 
+def former(machine: Machine) -> Path:
+    """Where a disk is kept that has been taken out of it, and is to come back."""
+    return folder() / "former" / machine.name
+
+
+def unmount_log(machine: Machine) -> None:
+    """The machine must be off. Its node will find no log, but etcd and the checkpoints stay."""
+    say(f"the log of {machine} is not mounted")
+    shell(f"rm -rf {machine.disk}/unmounted && mv {machine.data}/redo {machine.disk}/unmounted")
+
+
+def mount_log(machine: Machine) -> None:
+    """The machine must be off. The log hides whatever has been written in its place."""
+    say(f"the log of {machine} is mounted again")
+    shell(f"rm -rf {machine.data}/redo && mv {machine.disk}/unmounted {machine.data}/redo")
+
+
 def replace(machine: Machine, source: Path | None) -> None:
     """The machine must be off."""
     say(f"{machine} gets {f'a disk with {source}' if source else 'an empty disk'}")

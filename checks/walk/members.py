@@ -19,11 +19,16 @@ def join(world: World, how: str) -> None:
     world.members.append(machine)
 
 
-def drain(world: World, how: str) -> None:
-    """The machine is switched off as soon as a command has succeeded."""
+def make_dispensable(world: World) -> None:
+    """Afterwards a member may be drained."""
     if len(world.members) <= max(3, world.size - 1):
         join(world, "calm")
         recover(world)
+
+
+def drain(world: World, how: str) -> None:
+    """The machine is switched off as soon as a command has succeeded."""
+    make_dispensable(world)
     cluster, leaver = world.cluster, world.anyone()
     words = f"drain {leaver.node}"
 

@@ -5,6 +5,7 @@ from random import Random
 
 import blackouts
 import members
+import restarts
 import saving
 import splits
 from mishaps import MISHAPS
@@ -25,9 +26,12 @@ KINDS: dict[str, tuple[Callable[[World, str], None], list[str]]] = {
     "split": (splits.split, ["calm", *ETCD_FAULTS] * 2),
     "forget": (splits.forget, [*ETCD_FAULTS] * 2),
     "blackout": (blackouts.blackout, blackouts.WAYS * 3),
+    "early": (restarts.early, list(restarts.STRIKES) * 3),
+    "unmount": (restarts.unmount, ["two", "most", "all"] * 3),
+    "return": (restarts.bring_back, ["replaced", "drained"] * 4),
 }
 ALL_STEPS = [f"{kind}:{how}" for kind, (_, ways) in KINDS.items() for how in ways]
-STEPS = [step for step in ALL_STEPS if not step.startswith("blackout:")]
+STEPS = [step for step in ALL_STEPS if not step.startswith(("blackout:", "early:", "unmount:", "return:"))]
 # With a log, neither a power cut nor a stop leads to a checkpoint.
 LOGGED_STEPS = [step for step in ALL_STEPS if not step.startswith(("power-cut:", "stop:behind"))]
 

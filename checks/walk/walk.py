@@ -32,7 +32,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--despite", action="append", default=[], metavar="WORDS", help="pass such a breach by"
     )
-    parser.add_argument("--redo", action="store_true", help="the nodes keep their redo logs, as by default")
+    parser.add_argument(
+        "--redo", action=argparse.BooleanOptionalAction, default=True, help="whether the nodes keep logs"
+    )
     return parser.parse_args()
 
 
@@ -82,6 +84,8 @@ def conclude(arguments: argparse.Namespace) -> tuple[int, str]:
         world.cluster.command(world.cluster.running()[0], "status")
         if not world.last_confirmed:
             raise
+        if arguments.redo:
+            judge.report("it has stalled, with all but two disks at most", str(stall))
         if not judge.broken and not begin_anew(world):
             judge.report("what was saved cannot be had", f"{stall}, and a new cluster did not restore it")
     if judge.broken:

@@ -55,6 +55,12 @@ class World:
             self.judge.begin(field)
         self.save()
 
+    def sync(self) -> int:
+        """Returns the updates that it has confirmed."""
+        due = self.judge.due
+        insist("`sync` succeeded", lambda: self.cluster.command(self.members[0], "sync").status == 0)
+        return due
+
     def checkpoint(self, machine: Machine) -> Answer:
         due = self.judge.due
         answer = self.cluster.command(machine, "checkpoint --json")

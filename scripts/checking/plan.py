@@ -25,7 +25,7 @@ ROUGH, PLAIN = (
 )
 VENVS = f"export FARLINE_TEST_VENVS={shlex.quote(str(TARGET / 'python'))};"
 RELEASED = f"export FARLINE={shlex.quote(str(TARGET / 'plain/release/farline'))};"
-SHORT_WALK = "python3 -B checks/walk/test_judge.py && checks/walk/run 1 4 --length 4 --seconds 60 --redo"
+SHORT_WALK = "python3 -B checks/walk/test_judge.py && checks/walk/run 1 4 --length 4 --seconds 60"
 
 BUILD = Step("build", f"cargo test {WORKSPACE} --no-run --quiet")
 BUILD_RELEASE = Step("build-release", f"{PLAIN} cargo build --locked --quiet --release --package farline-cli")
@@ -94,7 +94,7 @@ def long_steps() -> list[Step]:
         'checks/newcomer/run.py "$(ls -t dist/*.whl | head -1)" "$CARGO_TARGET_DIR/debug/farline-machines"'
     )
     newcomer = Step("newcomer", f"{PLAIN} {stories}", [wheel])
-    walks = "checks/walk/run 1 200 && checks/walk/run 1 200 --redo"
+    walks = "checks/walk/run 1 200 && checks/walk/run 1 200 --no-redo"
     walk = Step("walk", f"{RELEASED} {walks}", [BUILD_RELEASE], [wheel, newcomer])
     return [*first, known, audit, examiner, wheel, newcomer, walk]
 

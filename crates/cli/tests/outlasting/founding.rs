@@ -1,0 +1,70 @@
+//! An etcd that has lost its data is no reason to begin empty, or to go back to an old log.
+
+use crate::common::{self, Sandbox, wait_until};
+use crate::etcd_server::free_endpoint;
+use crate::room::{Room, advice, said};
+
+/// Returns what `status` says once the nodes wait for an operator. Fails the test if they serve instead.
+#[track_caller]
+fn await_refusal(room: &Room) -> String {
+    let mut status = String::new();
+    wait_until("the nodes wait for an operator", || {
+        assert!(!room.serves(), "it serves: {}", room.status());
+        status = room.status();
+        status.contains("does not come back from its disks by itself")
+    });
+    status
+}
+
+#[test]
+fn new_nodes_found_no_second_cluster_in_an_emptied_etcd_until_they_are_told_to() {
+    let mut room = Room::serving(3);
+    room.nodes.values().for_each(|node| common::stop(node.id()));
+    room.etcd.empty();
+    room.start(3..6);
+    let status = await_refusal(&room);
+    assert!(advice(&status).is_none() && status.contains("--empty` founds it"), "{status}");
+
+    room.kill(0..3);
+    room.run("restore --empty");
+    room.create_table();
+    room.assert_has(0);
+}
+
+#[test]
+fn secret_says_how_to_found_the_cluster_if_it_cannot_reach_etcd() {
+    let sandbox = Sandbox::new();
+    let words = said(&mut sandbox.farline(&format!("secret --cluster etcd://{}/lab", free_endpoint())));
+    assert!(words.contains("until you run `farline restore --empty`"), "{words}");
+    assert!(sandbox.path(".config/farline/lab.secret").exists());
+}
+
+#[test]
+fn an_old_log_in_a_folder_of_its_own_does_not_come_back_over_a_later_cluster() {
+    let mut room = Room::empty(3);
+    let start_with_logs = |room: &mut Room| {
+        for node in 0..3 {
+            let folder = room.sandbox.path(&format!("log-{node}"));
+            room.start_as(node, node, &["--redo", folder.to_str().unwrap()]);
+        }
+    };
+    start_with_logs(&mut room);
+    room.create_table();
+    room.confirm(1);
+    room.run("stop --checkpoint --keep 4");
+    room.cut_power();
+
+    (0..3).for_each(|node| room.start_as(node, node, &["--redo", "off"]));
+    room.await_serving();
+    room.run("restore --empty");
+    room.create_table();
+    room.run("update t 7.a=2");
+    room.run("stop --checkpoint --keep 4");
+    room.cut_power();
+
+    room.etcd.empty();
+    start_with_logs(&mut room);
+    await_refusal(&room);
+    room.run("restore --force --checkpoint LAST");
+    assert_eq!(room.run("get t 7 8"), "7: a=2\n8: a=0\n");
+}
