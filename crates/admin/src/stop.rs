@@ -78,7 +78,7 @@ fn carry_out(
     (keep, wants_checkpoint): (NonZeroUsize, bool),
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Stopped> {
-    // `farline down` removes a local cluster's logs, and must leave what a stop has saved.
+    // A local cluster's checkpoint can be restored on any number of nodes, also after `farline down`.
     let may_use_log = !wants_checkpoint && !matches!(name, ClusterName::Directory(_)) && can_use_log(client)?;
     if let Some(node) = uncounted::list(client)?.diskless_node().filter(|_| !may_use_log) {
         return Err(Error::Invalid(format!("node {node} could save nothing: {NO_DATA_DIRECTORY}")));

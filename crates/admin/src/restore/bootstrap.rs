@@ -58,7 +58,8 @@ pub fn permit_for_restore(
 }
 
 /// Whether `founders` would have room for `tables` in so many shards. A table takes a slot in each.
-pub fn require_room(shards: u16, founders: &[Member], tables: &[TableSpec]) -> Result<(), Rejection> {
+/// Returns what each shard then takes.
+pub fn require_room(shards: u16, founders: &[Member], tables: &[TableSpec]) -> Result<u64, Rejection> {
     would_take_restore(
         &Map::first_with_shards(draw_random(), Epoch(1), shards, founders.to_vec()),
         tables.to_vec(),

@@ -99,7 +99,7 @@ impl Outage {
         let checked = wanted.map(find).transpose()?;
         founders.retain(|node| !node.draining);
         let tables = checked.as_ref().map_or(&[][..], |it| &it.tables);
-        let plan = |shards| bootstrap::require_room(shards, &founders, tables).map(|()| shards);
+        let plan = |shards| bootstrap::require_room(shards, &founders, tables).map(|bytes| (shards, bytes));
         // More founders get more shards, which may take more room.
         let usual = Map::usual_shards(founders.len());
         let shards = plan(usual)

@@ -249,6 +249,7 @@ fn one_command_keeps_the_records_where_a_second_cluster_has_taken_the_store() {
     pids(&first).into_iter().for_each(stop);
     lab.etcd.empty();
     lab.add_nodes(3);
+    succeed(&mut lab.farline("restore --empty"));
     wait_until("the second serves", || {
         lab.farline("table create other --records 1 x:u64").output().unwrap().status.success()
     });
@@ -277,6 +278,7 @@ fn nodes_that_a_second_cluster_has_displaced_report_that_their_scheduled_checkpo
     first.iter().copied().for_each(stop);
     lab.etcd.empty();
     lab.add_nodes(3);
+    succeed(&mut lab.farline("restore --empty"));
     wait_until("the second serves", || {
         lab.farline("table create other --records 1 x:u64").output().unwrap().status.success()
     });
@@ -297,6 +299,7 @@ fn nodes_keep_their_records_when_etcd_goes_back_to_an_earlier_cluster_at_their_a
         let mut node = lab.farline(&format!("node --agent-threads 1 --nodes 3 {place}"));
         lab.nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
     }
+    succeed(&mut lab.farline("restore --empty"));
     succeed(&mut lab.farline("table create t --records 1 x:u64"));
     succeed(&mut lab.farline("update t 0.x=7"));
     lab.etcd.restore(&snapshot);

@@ -112,8 +112,9 @@ pub struct Order {
     pub is_forced: bool,
     /// Whether no table is to be kept.
     pub is_empty: bool,
-    /// If that is for a restore, how many shards this has counted on. The new cluster then serves no table but the restore's.
-    pub shards_for_restore: Option<u16>,
+    /// If that is for a restore, how many shards this has counted on, and how many bytes of each. The new cluster then has
+    /// room for those, and serves no table but the restore's.
+    pub shards_for_restore: Option<(u16, u64)>,
     /// Whether that is the restore of the last stop, which then needs no command.
     pub resumes_stop: bool,
 }

@@ -274,7 +274,7 @@ impl Round {
         tracing::warn!("the recovery loses {loses}");
         let Some((origin, cut)) = verdict.state else {
             let mut catalog = Catalog::default();
-            let planned = self.order.as_ref().and_then(|order| order.shards_for_restore);
+            let planned = self.order.as_ref().and_then(|order| Some(order.shards_for_restore?.0));
             let usual = Map::usual_shards(self.members.len());
             catalog.facts.shards = planned.filter(|&it| it.is_power_of_two() && it <= usual).unwrap_or(usual);
             catalog.facts.next_table = Metadata::new(shared.random.u64(..)).next_table;
@@ -329,7 +329,14 @@ impl Round {
         let sources =
             Vec::from_iter(chains.iter().map(|it| Vec::from_iter(it.iter().map(|it| (it.0, it.2)))));
         let (encoded, shard_bytes) = (catalog.encode(), catalog.into_metadata(map.began).shard_bytes());
-        let map = Arc::new(map.place_on_disks(&sources, shard_bytes).map_err(|shard| {
+        let restored_bytes = self.order.as_ref().and_then(|order| Some(order.shards_for_restore?.1));
+        let placed = map.place_on_disks(&sources, restored_bytes.unwrap_or(shard_bytes));
+        // The command has counted on another placement, and nothing has been given up yet.
+        if restored_bytes.is_some() && !placed.as_ref().is_ok_and(Map::has_placed_every_replica) {
+            let reason = "the checkpoint does not fit in the nodes' memory; start them with more";
+            return Err(Setback { is_lasting: true, ..String::from(reason).into() });
+        }
+        let map = Arc::new(placed.map_err(|shard| {
             let reason =
                 format!("no node whose disk has shard {shard} has the memory for it; start them with more");
             Setback { is_lasting: true, ..reason.into() }

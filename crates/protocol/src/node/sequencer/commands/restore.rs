@@ -68,13 +68,15 @@ pub fn stand_in(map: &Map, metadata: &Metadata) -> Result<Vec<Event>, Rejection>
 }
 
 /// Whether a new cluster with this first map would take a checkpoint with these tables. It is asked before an old one is given up.
-pub fn would_take_restore(map: &Map, tables: Vec<TableSpec>) -> Result<(), Rejection> {
+/// Returns what they take of each shard.
+pub fn would_take_restore(map: &Map, tables: Vec<TableSpec>) -> Result<u64, Rejection> {
     if machines(&map.members) < COPIES {
         return Err(Rejection::Invalid(TOO_FEW_MACHINES.into()));
     }
     let command =
         RestoreCommand { attempt: AWAITED, cluster: map.cluster, table_changes: 0, force: false, tables };
-    admit(map, &Metadata::new(map.cluster), &command).map(drop)
+    let entries = admit(map, &Metadata::new(map.cluster), &command)?;
+    Ok(entries.iter().map(|entry| entry.shape.shard_bytes()).sum())
 }
 
 /// The new tables, if there is room for them once the old ones have gone.

@@ -191,6 +191,61 @@ fn once_an_operator_has_chosen_between_two_clusters_the_disks_of_the_other_join(
 }
 
 #[test]
+fn no_log_is_given_up_for_a_restore_that_the_new_map_has_no_room_for() {
+    let mut story = Story::with_five();
+    story.cut_power_of(&ALL);
+    story.reboot(&[1, 2, 3, 4]);
+    story.await_operator();
+    let (logs, receipt) = (story.logs_of(&ALL), story.label(1).receipt);
+    let restore = |bytes| Order { is_empty: true, shards_for_restore: Some((64, bytes)), ..Order::default() };
+    // Each of the four has room for 47 of the 192 replicas, and then for 52.
+    story.order(&[], restore((1 << 30) / 47));
+    story.await_operator();
+    assert!(story.logs_of(&ALL) == logs && story.label(1).receipt == receipt);
+    story.order(&[], restore((1 << 30) / 52));
+    story.await_comeback();
+    let map = Arc::clone(story.rig.map());
+    let replicas = |member| map.shards.iter().filter(|it| it.replicas().any(|it| it == member)).count();
+    assert!(map.indexes().all(|member| replicas(member) <= 52));
+}
+
+/// The supervisors give this order by themselves, for a checkpoint that is short of copies.
+#[test]
+#[ignore = "a known issue: see checks/known"]
+fn the_logs_stay_until_the_checkpoint_that_takes_their_place_is_durable() {
+    let mut story = Story::with_five();
+    story.cut_power_of(&ALL);
+    story.reboot(&[1, 2, 3, 4]);
+    story.await_operator();
+    let logs = story.logs_of(&[1]);
+    story.order(
+        &[],
+        Order { is_empty: true, shards_for_restore: Some((64, 64)), resumes_stop: true, ..Order::default() },
+    );
+    story.await_comeback();
+    story.run(8000);
+    assert!(logs[0].keys().all(|name| story.disks[&1].files.contains_key(name)));
+}
+
+#[test]
+#[ignore = "a known issue: see checks/known"]
+fn a_machine_that_has_been_away_for_many_lives_joins_again() {
+    let mut story = Story::with_five();
+    story.cut_power_of(&[5]);
+    story.await_that(10_000, |story| story.rig.map().members.len() == 4);
+    for _ in 0..34 {
+        story.update(1);
+        story.await_all_durable();
+        story.run(1000);
+        story.cut_power_of(&ALL[..4]);
+        story.reboot(&ALL[..4]);
+        story.await_comeback();
+    }
+    story.reboot(&[5]);
+    story.await_that(8000, |story| story.rig.map().members.len() == 5);
+}
+
+#[test]
 fn a_permit_works_once() {
     let (story, _) = Story::displaced(Configuration::for_founding());
     assert!(!story.rig.configuration.may_found);
