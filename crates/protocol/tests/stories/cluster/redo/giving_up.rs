@@ -211,7 +211,7 @@ fn no_log_is_given_up_for_a_restore_that_the_new_map_has_no_room_for() {
 
 /// The supervisors give this order by themselves, for a checkpoint that is short of copies.
 #[test]
-#[ignore = "a known issue: see checks/known"]
+#[ignore = "a known issue: the cluster for the restore keeps nothing"]
 fn the_logs_stay_until_the_checkpoint_that_takes_their_place_is_durable() {
     let mut story = Story::with_five();
     story.cut_power_of(&ALL);
@@ -228,7 +228,7 @@ fn the_logs_stay_until_the_checkpoint_that_takes_their_place_is_durable() {
 }
 
 #[test]
-#[ignore = "a known issue: see checks/known"]
+#[ignore = "a known issue: the store remembers 32 clusters"]
 fn a_machine_that_has_been_away_for_many_lives_joins_again() {
     let mut story = Story::with_five();
     story.cut_power_of(&[5]);

@@ -3,7 +3,7 @@
 use super::coming_back::{ALL, roomy};
 use super::*;
 use farline_protocol::map::Configuration;
-use farline_protocol::wire::comeback::Order;
+use farline_protocol::wire::comeback::{Order, Step};
 
 stories! {
     P10: it_does_not_go_back_by_itself_without_a_disk_though_every_member_has_ended,
@@ -119,6 +119,24 @@ fn a_stop_before_anything_is_durable_anew_leaves_no_vacancy() {
     assert!(
         !prospect.is_vacant && !prospect.is_last_resort && prospect.recovery_loses.is_some(),
         "{prospect:?}"
+    );
+}
+
+#[test]
+#[ignore = "a known issue: the survivors give their memory up before they load"]
+fn a_recovery_that_loses_a_third_disk_still_leaves_what_the_survivors_had() {
+    let mut story = Story::with_five();
+    story.cut_power_of(&[1, 2, 3]);
+    story.reboot(&[3]);
+    assert!(story.await_operator().salvage_loses.is_some());
+    story.hold_at(|step| matches!(step, Step::Receive(..)));
+    story.order(&[1, 2], Order::default());
+    story.await_that(8000, |story| story.rig.is_holding());
+    story.cut_power_of(&[3]);
+    story.reboot(&[6]);
+    let prospect = story.await_operator();
+    assert!(
+        prospect.salvage_loses.is_some() || prospect.recovery_loses.is_some_and(|it| it != "every table")
     );
 }
 
