@@ -1,5 +1,5 @@
 // Preloaded, this spoils the files of records in the folder DISK/redo. They cannot be written while the file DISK.full
-// exists, and reading them hangs while DISK.hung does.
+// exists, each write takes half a second while DISK.slow does, and reading them hangs while DISK.hung does.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <limits.h>
@@ -17,6 +17,7 @@ static int is(int file, const char *flag) {
 }
 
 ssize_t write(int file, const void *bytes, size_t count) {
+    if (is(file, ".slow")) usleep(500000);
     return is(file, ".full") ? (errno = ENOSPC, -1) : syscall(SYS_write, file, bytes, count);
 }
 

@@ -103,11 +103,13 @@ fn sync_counts_a_disk_once_though_its_machine_has_a_new_name() {
     room.run("update t 7.a=2");
     fail(&mut room.farline("sync --timeout 2s"), &room.addresses[full]);
     room.kill([renamed]);
+    // It has room for no shard, so the map keeps the disk's last node beside it.
+    room.start_as(renamed, 3, &["--memory", "64KiB"]);
+    wait_until("it has joined", || common::map(&room.name()).members.len() == 4);
+    fail(&mut room.farline("sync --timeout 8s"), "fewer than three machines");
+
+    room.kill([renamed]);
     room.start_as(renamed, 3, &[]);
-    wait_until("it has joined", || {
-        calm_map(&room.name()).members.iter().any(|it| it.address.to_string() == room.addresses[3])
-    });
-    fail(&mut room.farline("sync --timeout 10s"), &room.addresses[full]);
     room.mend(full, "full");
     room.run("sync");
 }
@@ -118,14 +120,20 @@ fn a_salvage_outlasts_a_power_cut() {
     let holders = room.holders();
     room.kill(holders.clone());
     let names = Vec::from_iter(holders.iter().map(|&node| room.addresses[node].as_str())).join(" ");
-    let mut report = Vec::new();
+    let (mut report, mut remarks) = (Vec::new(), Vec::new());
+    (0..6).for_each(|node| room.spoil(node, "slow"));
     wait_until("the survivors have found that they must be salvaged", || {
         let output =
             room.farline(&format!("salvage --json --confirm-ended --give-up {names}")).output().unwrap();
-        report = output.stdout;
+        (report, remarks) = (output.stdout, output.stderr);
         output.status.success()
     });
+    // It does not wait for disks that are so far behind that `status` names them.
+    if String::from_utf8(remarks).unwrap().contains("until `farline sync` has succeeded") {
+        room.run("sync");
+    }
     room.cut_power();
+    (0..6).for_each(|node| room.mend(node, "slow"));
 
     let lost = serde_json::from_slice::<serde_json::Value>(&report).unwrap()["lost_records"].clone();
     assert!(lost["t"].as_u64() > Some(0), "{lost}");
