@@ -33,7 +33,7 @@ const MUST_HAPPEN: [&str; 20] = [
 ];
 
 const BLACKOUTS: usize = 24;
-const MUST_HAPPEN_IN_BLACKOUTS: [&str; 10] = [
+const MUST_HAPPEN_IN_BLACKOUTS: [&str; 12] = [
     "comeback: at an order",
     "comeback: by itself",
     "comeback: has lost updates that were not durable",
@@ -44,6 +44,8 @@ const MUST_HAPPEN_IN_BLACKOUTS: [&str; 10] = [
     "fault: power cut in a recovery",
     "fault: power cut that spares some",
     "fault: the register goes back in a power cut",
+    "judge: deletions after a power cut",
+    "judge: stated losses",
 ];
 
 fn cores() -> usize {
@@ -174,6 +176,12 @@ mod without {
     fn p10_it_goes_back_by_itself_only_when_every_member_has_ended() {
         let blackout = |seed| Script::draw(seed - DISK_SEEDS.start + BLACKOUT_SEEDS.start);
         some_run_loses_what_is_durable(Rule::P10, "though a member lives", blackout);
+    }
+
+    #[test]
+    fn p18_a_disk_joins_no_cluster_that_lacks_its_records() {
+        let blackout = |seed| Script::draw(seed - DISK_SEEDS.start + BLACKOUT_SEEDS.start);
+        some_run_loses_what_is_durable(Rule::P18, "an empty cluster has been founded", blackout);
     }
 
     #[test]

@@ -97,6 +97,12 @@ impl Drive {
         std::mem::take(&mut self.has_betrayed) || had_rot
     }
 
+    /// Whether a step that has deleted something has ended since the last call.
+    pub fn take_deletion(&mut self) -> bool {
+        self.thread.as_ref().is_some_and(|it| it.busy.is_none())
+            && std::mem::take(&mut self.platter.has_deleted)
+    }
+
     /// Its writer, if that has finished a step and has not been deceived.
     pub fn honest_writer(&self) -> Option<&Writer> {
         self.thread.as_ref().filter(|it| it.busy.is_none() && self.rotten.is_empty()).map(|it| &it.writer)

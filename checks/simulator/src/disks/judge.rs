@@ -79,6 +79,20 @@ pub fn require_inheritance(
     }
 }
 
+/// Their newest receipt, of whichever cluster, must lead as far as `owed`.
+pub fn require_debt(disks: &[&Found], owed: CutNumber) -> Result<(), Violation> {
+    let stocks = stocks(disks);
+    let proof = Proof(&stocks);
+    let newest = stocks.iter().filter_map(|it| it.receipt.as_ref()).max_by_key(|it| it.number);
+    match newest.and_then(|receipt| proof.highest_cut(receipt, proof.shard_count(receipt))) {
+        Some((_, cut)) if cut >= owed => Ok(()),
+        reached => Err(format!(
+            "cut {owed} was durable before a power cut, and after a deletion {:?} would reach only {reached:?}",
+            addresses(disks)
+        )),
+    }
+}
+
 impl Judge<'_> {
     fn shards(self) -> impl Iterator<Item = ShardId> {
         (0..self.shard_count).map(ShardId).chain([CATALOG])

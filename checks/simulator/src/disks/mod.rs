@@ -4,11 +4,13 @@
 //! `platter`, through a `session` that brings the faults. `trials` keep asking the `judge` what a power cut would leave,
 //! and `truth` knows what that should be.
 //!
-//! Some runs end in a `blackout`, in which the power fails in earnest. `darkness` then audits each recovery, and a `clerk` is the client.
+//! Some runs end in a `blackout`, in which the power fails in earnest. `darkness` then audits each recovery, `debts` each
+//! deletion and stated loss, and a `clerk` is the client.
 
 mod blackout;
 mod clerk;
 mod darkness;
+mod debts;
 mod drive;
 mod judge;
 mod platter;
@@ -118,12 +120,17 @@ impl World {
         let (now, born, drive) =
             (self.stage.now, self.stage[id].born, disks.drives.entry(host.member.address));
         let tools = (&mut disks.dice, &mut self.stage.diary);
-        drive.or_default().turn(
+        let drive = drive.or_default();
+        drive.turn(
             (id, host.member.id, host.node.feed().expect("the node keeps a log")),
             (now, born),
             disks.plan,
             tools,
         );
+        if drive.take_deletion() {
+            self.judge_deletion()?;
+        }
+        let (disks, host) = (self.disks.as_mut().expect("the run has disks"), &self.hosts[&id]);
         let (Some((_, latest)), Some(map)) = (self.maps.last(), host.node.map()) else { return Ok(()) };
         if std::mem::replace(&mut disks.epoch, latest.epoch) != latest.epoch {
             let origin = Origin { cluster: latest.cluster, history: latest.history };

@@ -31,6 +31,8 @@ pub struct Platter {
     synced_names: BTreeMap<String, Inode>,
     unsynced: Vec<Renaming>,
     next_inode: Inode,
+    /// Whether a file has been removed or replaced since the judge last looked.
+    pub has_deleted: bool,
 }
 
 fn rename(names: &mut BTreeMap<String, Inode>, (goes, comes): Renaming) {
@@ -76,6 +78,7 @@ impl Platter {
             names,
             unsynced: Vec::new(),
             next_inode: self.next_inode,
+            has_deleted: false,
         }
     }
 
@@ -130,6 +133,7 @@ impl Platter {
     }
 
     fn change_names(&mut self, renaming: Renaming) {
+        self.has_deleted |= renaming.0.is_some();
         rename(&mut self.names, renaming.clone());
         self.unsynced.push(renaming);
     }

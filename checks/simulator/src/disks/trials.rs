@@ -19,8 +19,17 @@ use std::net::SocketAddr;
 /// In so many ways are disks taken away at each trial.
 const DRAWS: usize = 12;
 
-fn without<'a>(disks: &'a [Found], missing: &BTreeSet<Machine>) -> Vec<&'a Found> {
+pub fn without<'a>(disks: &'a [Found], missing: &BTreeSet<Machine>) -> Vec<&'a Found> {
     disks.iter().filter(|it| !missing.contains(&machine_of(it.address))).collect()
+}
+
+/// The sets of up to two machines that may be missing. The `faulty` are in each.
+pub fn pairs(faulty: &BTreeSet<Machine>, disks: &[Found]) -> Vec<BTreeSet<Machine>> {
+    let machines = Vec::from_iter(BTreeSet::from_iter(disks.iter().map(|it| machine_of(it.address))));
+    let with_faulty = |more: [Machine; 2]| Some(faulty | &more.into()).filter(|it| it.len() < COPIES);
+    let pairs =
+        machines.iter().flat_map(|&one| machines.iter().filter_map(move |&other| with_faulty([one, other])));
+    Vec::from_iter(BTreeSet::from_iter(pairs))
 }
 
 impl Disks {
@@ -50,15 +59,8 @@ impl Disks {
         Ok(disks)
     }
 
-    /// The sets of up to two machines that may be missing. Those with faulty disks are in each.
     fn pairs(&self, disks: &[Found]) -> Vec<BTreeSet<Machine>> {
-        let faulty = BTreeSet::from_iter(self.faulty.keys().map(|&address| machine_of(address)));
-        let machines = Vec::from_iter(BTreeSet::from_iter(disks.iter().map(|it| machine_of(it.address))));
-        let with_faulty = |more: [Machine; 2]| Some(&faulty | &more.into()).filter(|it| it.len() < COPIES);
-        let pairs = machines
-            .iter()
-            .flat_map(|&one| machines.iter().filter_map(move |&other| with_faulty([one, other])));
-        Vec::from_iter(BTreeSet::from_iter(pairs))
+        pairs(&self.faulty.keys().map(|&address| machine_of(address)).collect(), disks)
     }
 
     pub(super) fn try_disks(&mut self, map: &Map, diary: &mut Diary) -> Result<(), Violation> {
