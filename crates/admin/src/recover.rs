@@ -1,6 +1,6 @@
 //! Asks how a cluster stands with coming back from its redo logs, and gives the order if it waits for one.
 
-use crate::restore::{self, Restore, read_configuration};
+use crate::restore::{self, Restore, bootstrap};
 use crate::{logs, resume, surveyed};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
@@ -49,7 +49,7 @@ pub struct Recovered {
 
 fn stored(cluster: &str) -> Result<Configuration> {
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
-    Ok(read_configuration(&mut name.config_store())?.1)
+    bootstrap::read_for_recovery(&mut name.config_store())
 }
 
 /// Only the node that leads has a refusal or an order, and the others repeat what it has told them.

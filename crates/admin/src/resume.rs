@@ -3,7 +3,7 @@
 //! A stop leaves its checkpoint's name in the configuration store, where it lasts only through the next cluster. It is
 //! restored only while that cluster has never had a table or an operator's restore. So no state is brought back that had a successor.
 
-use crate::restore::{self, bootstrap, read_configuration};
+use crate::restore::{self, bootstrap};
 use crate::{Status, logs, status, surveyed};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Options, Result};
@@ -55,7 +55,7 @@ pub enum Stage {
 /// Looks at the cluster. If that was stopped with fewer nodes than its founders wait for, it has them go ahead.
 pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
     let mut config_store = cluster.config_store();
-    let (_, configuration) = read_configuration(&mut config_store)?;
+    let configuration = bootstrap::read_for_recovery(&mut config_store)?;
     let (founders, stopped) = (&configuration.founders, configuration.stopped.as_ref());
     if configuration.map().is_none() {
         let may_found = configuration.is_open_to_founders();

@@ -73,6 +73,39 @@ fn rewrite_configuration(name: &str, change: impl FnOnce(&mut Value)) -> Vec<u8>
 }
 
 #[test]
+fn the_logs_of_an_earlier_build_come_back_after_a_power_cut_but_not_while_its_nodes_run() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster lab"));
+    let hosts = farline_lab::Hosts::loopback(3).hosts;
+    let start = |number: usize| {
+        let place = format!("--machine m{number} --data data-{number} --listen {}:7400", hosts[number]);
+        let mut node = farline(&format!("node --nodes 3 --agent-threads 1 --memory 64MiB {place}"));
+        node.stderr(Stdio::null()).spawn().unwrap()
+    };
+    succeed(&mut farline("secret"));
+    let old = [0, 1, 2].map(start);
+    for arguments in ["table create t --records 9 a:u64", "update t 7.a=5", "sync"] {
+        succeed(&mut farline(arguments));
+    }
+    old.iter().for_each(|node| common::stop(node.id()));
+    let name = sandbox.path("lab").to_str().unwrap().to_owned();
+    let before = rewrite_configuration(&name, |value| value["protocol"] = (PROTOCOL - 1).into());
+    let mut new = Vec::new();
+    for (number, mut node) in old.into_iter().enumerate() {
+        let stored = name.parse::<ClusterName>().unwrap().config_store().read().unwrap().unwrap().1;
+        assert!(stored == before, "the store was written to while a node of the earlier build lived");
+        node.kill().and_then(|()| node.wait()).unwrap();
+        new.push(start(number));
+        let said = || String::from_utf8(farline("status").output().unwrap().stderr).unwrap();
+        wait_until("it waits for the others", || {
+            number == 2 || said().contains("the map is of an earlier build")
+        });
+    }
+    wait_until("it is back", || farline("get t 7").output().unwrap().stdout == b"7: a=5\n");
+    new.into_iter().for_each(|mut node| _ = node.kill().and_then(|()| node.wait()));
+}
+
+#[test]
 fn a_configuration_store_of_another_version_is_refused_and_left_alone() {
     let (sandbox, name) = cluster();
     let written = rewrite_configuration(&name, |value| value["protocol"] = 999.into());

@@ -53,7 +53,9 @@ impl Opening {
             match found {
                 Some(Found::Members(cluster, nodes)) => break (nodes, Some(cluster), None, None),
                 Some(Found::Hearsay(nodes)) => known = nodes,
-                Some(Found::Founders(_)) if !needs_map => break (known, None, None, None),
+                Some(Found::Founders(_) | Found::Garbage(_)) if !needs_map => {
+                    break (known, None, None, None);
+                }
                 Some(Found::Founders(0)) => {
                     (reason, next_request) = ("none of its nodes has started".into(), Some(rested))
                 }

@@ -93,6 +93,12 @@ impl ConfigClient {
         }
         self.failures[usize::from(self.is_swapping)] = failure;
         let (configuration, check) = response.ok().unzip();
+        // Only a log can bring another build's cluster back.
+        if let Some(other) = configuration.as_ref().and_then(|it| it.other_build)
+            && node.feed().is_none_or(|feed| feed.stakes().is_some_and(<[_]>::is_empty))
+        {
+            return Err(Unusable::OtherVersions(other).into());
+        }
         check.flatten().into_iter().for_each(|check| node.config_store_checked(check));
         node.config_store_holds(configuration);
         Ok(())
@@ -146,8 +152,12 @@ fn exchange(
         return Err(error.into());
     }
     if !is_unchanged || version.is_some_and(|version| version.mark.is_none()) {
-        *last = found
-            .zip(Some(bytes.as_deref().map(Configuration::from_stored).transpose()?.unwrap_or_default()));
+        let read = if epoch.is_none() {
+            Configuration::from_stored_or_abandoned
+        } else {
+            Configuration::from_stored
+        };
+        *last = found.zip(Some(bytes.as_deref().map(read).transpose()?.unwrap_or_default()));
     }
     Ok(last.as_ref().map(|(_, configuration)| configuration.clone()).unwrap_or_default())
 }

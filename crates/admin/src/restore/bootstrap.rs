@@ -23,6 +23,17 @@ pub fn read_configuration(config_store: &mut ConfigStore) -> Result<(Option<Vers
     Ok((version, configuration.unwrap_or_default()))
 }
 
+/// The same for one who only looks at a recovery, which may be of an earlier build's cluster.
+pub fn read_for_recovery(config_store: &mut ConfigStore) -> Result<Configuration> {
+    let (_, bytes) = config_store.read_proven().map_err(failed)?;
+    Ok(bytes
+        .as_deref()
+        .map(Configuration::from_stored_or_abandoned)
+        .transpose()
+        .map_err(failed)?
+        .unwrap_or_default())
+}
+
 /// Returns whether the configuration store was still at `version`.
 pub fn swap(
     config_store: &mut ConfigStore,

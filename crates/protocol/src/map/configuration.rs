@@ -6,6 +6,7 @@ use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::model::metadata::Cut;
 use crate::model::stop::{Bequest, Resumption, Will};
+use crate::wire::version::Versions;
 use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -146,6 +147,10 @@ pub struct Configuration {
     /// Where nodes wait for the cluster to come back from its disks, if nothing else here leads to them (P10).
     #[serde(default)]
     pub returning: Vec<SocketAddr>,
+    /// P20: the build that has written the store, if this only [stands for](Self::from_stored_or_abandoned) its map. Its
+    /// nodes may still run, so nothing but a recovery may write over that.
+    #[serde(skip)]
+    pub other_build: Option<Versions>,
 }
 
 impl Configuration {

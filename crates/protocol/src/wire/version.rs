@@ -3,11 +3,13 @@
 //! Builds work together only if they agree on this version and on the fabric's. Every link's handshake
 //! compares both. `fingerprint.rs` fails when something has changed and the version has not.
 
-use crate::map::{Configuration, Map};
+use crate::map::{Configuration, GivenUp, Map};
+use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::stop::Bequest;
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::net::SocketAddr;
 
 /// The version of the messages, of the configuration store's value, and of the layouts in registered memory.
 pub const PROTOCOL: u32 = 88;
@@ -70,7 +72,53 @@ struct Unfounded {
 /// The clusters whose redo logs the next may do without. These fields keep their names too.
 #[derive(Deserialize)]
 struct Ancestry {
-    given_up: Vec<crate::map::GivenUp>,
+    given_up: Vec<GivenUp>,
+}
+
+/// What a recovery needs of a map whose nodes were never stopped. These fields keep their names too.
+#[derive(Deserialize)]
+struct Abandoned {
+    opened: AbandonedOpening,
+    #[serde(rename = "displaced")]
+    _no_other_map: [serde::de::IgnoredAny; 0],
+    proposed: Epoch,
+    history: History,
+    given_up: Vec<GivenUp>,
+}
+
+#[derive(Deserialize)]
+struct AbandonedOpening {
+    map: AbandonedMap,
+}
+
+#[derive(Deserialize)]
+struct AbandonedMap {
+    cluster: u64,
+    members: Vec<AbandonedMember>,
+}
+
+#[derive(Deserialize)]
+struct AbandonedMember {
+    address: SocketAddr,
+}
+
+impl Abandoned {
+    /// As if its nodes had been stopped into their logs.
+    fn taken_over(self, other_build: Versions) -> Configuration {
+        let Abandoned { opened, proposed, history, mut given_up, .. } = self;
+        let AbandonedMap { cluster, members } = opened.map;
+        given_up.push(GivenUp { cluster, through: proposed, as_unused: false, released: CutNumber(0) });
+        let (nodes, cluster) = (members.len(), Some(cluster));
+        Configuration {
+            proposed,
+            history,
+            given_up,
+            stopped: Some(Bequest { checkpoint: None, nodes, shards: None, is_in_log: true, cluster }),
+            returning: members.iter().map(|member| member.address).collect(),
+            other_build: Some(other_build),
+            ..Configuration::default()
+        }
+    }
 }
 
 impl Vacancy {
@@ -147,6 +195,19 @@ impl Configuration {
                 _ => Err(Unusable::OtherVersions(others)),
             },
         }
+    }
+
+    /// The same for whoever can bring a cluster back from its redo logs. A power cut leaves a map in the store, and the
+    /// next nodes may be of a later build.
+    pub fn from_stored_or_abandoned(bytes: &[u8]) -> Result<Configuration, Unusable> {
+        Configuration::from_stored(bytes).or_else(|error| {
+            match (&error, serde_json::from_slice::<Stored<Abandoned>>(bytes)) {
+                (&Unusable::OtherVersions(other), Ok(stored)) if other.protocol < PROTOCOL => {
+                    Ok(stored.configuration.taken_over(other))
+                }
+                _ => Err(error),
+            }
+        })
     }
 }
 

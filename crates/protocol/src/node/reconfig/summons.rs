@@ -23,7 +23,7 @@ impl Reconfiguration {
     }
 
     pub(super) fn may_found(&self, shared: &Shared) -> bool {
-        self.is_released(shared) == Some(true)
+        self.is_released(shared) == Some(true) && self.store.known.other_build.is_none()
     }
 
     /// Whether this node must stay out of the stored map's cluster, for the sake of the log on its disk.

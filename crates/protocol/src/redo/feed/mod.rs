@@ -188,7 +188,7 @@ impl Feed {
     }
 
     /// P18: what the disk's log stands for, once its label has been read.
-    pub(crate) fn stakes(&self) -> Option<&[Stake]> {
+    pub fn stakes(&self) -> Option<&[Stake]> {
         self.report.stakes.as_deref()
     }
 

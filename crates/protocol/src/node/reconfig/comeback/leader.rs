@@ -92,7 +92,7 @@ impl Leader {
         let (known, me) = (&store.known, shared.me.address);
         let mut addresses = known.addresses();
         addresses.extend(known.founders.iter().map(|it| it.address).chain(known.returning.iter().copied()));
-        if !addresses.contains(&me) && store.can_swap(shared.now) {
+        if !addresses.contains(&me) && known.other_build.is_none() && store.can_swap(shared.now) {
             let earlier = &known.returning[known.returning.len().saturating_sub(ADDRESSES_MAX / 2)..];
             store.swap(shared, Configuration { returning: [earlier, &[me]].concat(), ..known.clone() });
         }

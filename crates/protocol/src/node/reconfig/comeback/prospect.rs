@@ -19,6 +19,11 @@ impl Findings<'_> {
         for (address, error) in self.failures().take(FAILURES_MAX) {
             reason += &format!("; the disk at {address} has failed: {error}");
         }
+        if let Some(other) = self.stored.other_build {
+            reason += &format!(
+                "; the map is of an earlier build, with {other}, so stop any nodes that still run with that one"
+            );
+        }
         let missing = Vec::from_iter(missing);
         let (without, plain) = (missing.clone(), Order::default());
         let orders = [

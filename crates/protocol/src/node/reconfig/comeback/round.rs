@@ -97,6 +97,7 @@ impl Round {
             value.proposed = value.trusted(shared.random.u32(..)).proposed;
         }
         let epoch = value.proposed.next();
+        value.other_build = None;
         // If the old members go on after all, the disks that have been sealed will take only a later history's receipts.
         (value.proposed, value.coordinator, value.history) =
             (epoch, shared.me.id, history.next(shared.random.u64(..)));
