@@ -69,6 +69,7 @@ impl Writer {
     ) {
         let has_few = !view.is_large && self.locking.holds.count().max(self.updates()) <= SMALL_BATCH_MAX;
         (self.locking.news, self.was_ruling_full) = (0, false);
+        let mut sent = Vec::new();
         for _ in 0..self.locking.updates.columns().len() {
             let mut column = self.locking.updates.pop_front().expect("each has its turn");
             column::prefetch(self.locking.updates.columns().get(2 * PREFETCH_AHEAD));
@@ -81,7 +82,7 @@ impl Writer {
             let mut decided = Some(column);
             boxes.part(&mut decided, staying).into_iter().for_each(|it| self.locking.updates.push_back(it));
             if let Some(losers) = boxes.part(&mut decided, losers) {
-                self.take_losers(shared, view, batch, losers, has_few);
+                self.take_losers(shared, view, batch, losers, has_few, &mut sent);
             }
             decided.into_iter().for_each(|decided| batch.add(decided));
         }

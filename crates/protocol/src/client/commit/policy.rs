@@ -59,7 +59,7 @@ pub const RACE_LOSSES_BEFORE_FORWARDING: u8 = 4;
 /// If that is its only lock, it also goes on trying for so many usual commits, but no longer than this.
 pub const RACE_COMMITS_AWAITED: u32 = 4;
 pub const RACE_PATIENCE_MAX: Duration = Duration::from_millis(700);
-/// In a large cluster it goes on while the combiner has as many updates as so many writers do, if all do as this one.
+/// In a large cluster it goes on while the combiner has as many older updates as so many writers do, if all do as this one.
 pub const BACKLOGS_FOR_THE_COMBINER: usize = 2;
 /// How often a loser tries in the time of a commit: such a one, and any other.
 pub const RACE_TRIES_PER_COMMIT: u32 = 8;

@@ -50,6 +50,17 @@ impl Queue {
         self.columns.push_front(column);
     }
 
+    /// Puts it behind all that were handed over no later. The queue must be in that order.
+    #[inline]
+    pub fn insert_by_age(&mut self, column: Boxed) {
+        let is_earlier = |other: &Boxed| other.terms.handed_over <= column.terms.handed_over;
+        if self.columns.back().is_none_or(is_earlier) {
+            return self.push_back(column);
+        }
+        self.updates += column.updates();
+        self.columns.insert(self.columns.partition_point(is_earlier), column);
+    }
+
     /// Puts all of `others` before its own.
     pub fn prepend(&mut self, others: impl DoubleEndedIterator<Item = Boxed>) {
         others.rev().for_each(|column| self.push_front(column));

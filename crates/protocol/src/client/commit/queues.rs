@@ -27,7 +27,7 @@ pub struct Queues {
     resting_updates: usize,
     /// None of those moments is before this.
     rests_until: Time,
-    /// Bound for the combiner, in order, once this writer has fewer updates with it. Each has a column to itself.
+    /// Bound for the combiner, oldest first, once this writer has fewer updates with it. Each has a column to itself.
     pub overflow: Queue,
     /// Of a shard that is closed. They wait for another map, and hold no other update up.
     pub parked: Queue,
@@ -64,6 +64,18 @@ impl Queues {
         now > losers.terms.handed_over + LATE_AFTER
             && (self.forwarded.len() + self.overflow.updates()) * writers < LATE_UPDATES_MAX
             && losers.form.steps().len() * writers <= LATE_STEPS_MAX
+    }
+
+    /// How many of those that are with the combiner or bound for it were handed over by `moment`. `sent` is empty at
+    /// the start of each batch, and keeps the hand-overs of the former. Those that are packed after the first call all count.
+    pub fn ahead_at_the_combiner(&self, moment: Time, sent: &mut Vec<Time>) -> usize {
+        if sent.is_empty() {
+            sent.extend(self.forwarded.values().map(|update| update.terms.handed_over));
+            sent.sort_unstable();
+        }
+        let younger = sent.len() - sent.partition_point(|&handed_over| handed_over <= moment);
+        let waiting = self.overflow.columns().partition_point(|update| update.terms.handed_over <= moment);
+        self.forwarded.len() - younger + waiting
     }
 
     /// For updates that are known not to have happened.
@@ -144,7 +156,7 @@ impl Queues {
     pub fn set_aside(&mut self, column: Boxed) {
         let mut rest = Some(column);
         for row in 0..rest.as_ref().map_or(0, |column| column.updates()) {
-            self.boxes.part(&mut rest, &[row]).into_iter().for_each(|it| self.overflow.push_back(it));
+            self.boxes.part(&mut rest, &[row]).into_iter().for_each(|it| self.overflow.insert_by_age(it));
         }
     }
 
@@ -167,13 +179,13 @@ impl Queues {
         std::mem::take(&mut self.forwarded).into_values().collect()
     }
 
-    /// Puts an update in `forwarding`, or else behind those that wait for their turn.
+    /// Puts an update in `forwarding`, or else among those that wait for room there.
     #[inline]
     pub fn forward(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, update: Boxed) {
         if self.overflow.is_empty() && self.has_room_for(&update) {
             self.pack(shared, forwarding, update)
         } else {
-            self.overflow.push_back(update)
+            self.overflow.insert_by_age(update)
         }
     }
 
