@@ -12,7 +12,7 @@ use std::time::Duration;
 
 /// One loss may be bad luck, and a turn costs more than a try.
 const LOSSES_BEFORE_TURN: u32 = 2;
-/// One that loses even in its turn leaves the records to the others for so many times as long.
+/// One that loses even in its turn leaves the records to the others for so many times as long as that can have lasted.
 const OTHERS_SHARE: u32 = 3;
 
 /// A turn for which a transaction has waited so many times as long as it lasted has come after several others.
@@ -77,7 +77,9 @@ impl Contest {
         let (turn, now) = (self.turn.take(), client.connection.now());
         if !has_committed {
             self.losses += 1;
-            self.next_turn = turn.map_or(self.next_turn, |began| now + OTHERS_SHARE * (now - began));
+            // However long the transaction was delayed, as by a failover, the records were the others' once its turn had ended.
+            let after_others_share = |began: Time| began + (1 + OTHERS_SHARE) * (now - began).min(TURN_MAX);
+            self.next_turn = turn.map_or(self.next_turn, after_others_share);
             self.wanted = (self.losses >= LOSSES_BEFORE_TURN && !self.is_too_slow && now >= self.next_turn)
                 .then(|| records_of(update));
         } else if turn.is_some_and(|began| self.waited > CROWDED_RATIO * (now - began)) {

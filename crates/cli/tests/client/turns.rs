@@ -3,6 +3,7 @@
 use crate::common::{cluster, connect};
 use farline::{Client, Error, Field, Outcome, Result, Schema, Table, Transaction, Type, Update};
 use farline_admin::local::LocalCluster;
+use farline_protocol::timing::PROMISED_FAILOVER;
 use farline_transport::Disorder;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
@@ -94,6 +95,31 @@ fn one_that_always_outlasts_its_turn_lets_the_others_go_on_and_is_told_why_it_fa
         })
     });
     assert!(matches!(&result, Err(Error::TimedOut(why)) if why.contains("kept changing")), "{result:?}");
+}
+
+/// A turn ends by itself, so whatever delays the transaction beyond that, such as a failover, has held nobody else up.
+#[test]
+fn one_that_is_held_up_in_its_turn_soon_gets_another() {
+    let cluster = cluster(Disorder::Harsh);
+    let ((_, [plain, _, copy]), mut client) = (create(&cluster), connect(&cluster));
+    let (mut runs, mut went_on) = (0, None);
+    let result = beside_a_rival(&cluster, plain, |let_rival_in| {
+        client.transact(|transaction| {
+            let value = transaction.get(0, plain)?;
+            runs += 1;
+            // It loses the first two runs, so the third has a turn.
+            let_rival_in(if runs <= 3 { Duration::from_secs(20) } else { Duration::from_millis(200) });
+            if runs == 3 {
+                thread::sleep(Duration::from_secs(2));
+                went_on = Some(Instant::now());
+            }
+            transaction.set(0, copy, value);
+            Ok(())
+        })
+    });
+    result.unwrap();
+    let waited = went_on.unwrap().elapsed();
+    assert!(waited < PROMISED_FAILOVER, "it needed {waited:?} more, and {runs} runs in all");
 }
 
 /// Half of them read the two records in one order, and half in the other.
