@@ -101,7 +101,7 @@ pub const READY_AGE_MAX: Duration = Duration::from_millis(1500);
 /// The most that one cut, however long it took, counts against a writer. Otherwise one paused node
 /// would have everybody evicted.
 pub const CUT_TIME_MAX: Duration = Duration::from_millis(150);
-/// The longest that a drop waits for the writers that have just had to join again.
+/// The longest that a drop waits for the writers that have just had to join again, and for the combiner's earlier work.
 pub const DROP_DELAY_MAX: Duration = Duration::from_millis(1500);
 /// While there are writers to time, an idle cluster still makes a cut this often.
 pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);

@@ -80,6 +80,10 @@ impl Admission {
         !self.entering.is_empty()
     }
 
+    pub fn updates(&self) -> impl Iterator<Item = &Blocked> {
+        self.waiting.iter().chain([&self.entering]).flatten().map(|it| &it.update)
+    }
+
     pub fn extract(&mut self, is_chosen: impl Fn(&Blocked) -> bool) -> Vec<Blocked> {
         let mut chosen = Vec::new();
         for queue in self.waiting.iter_mut().chain([&mut self.entering]) {

@@ -25,6 +25,7 @@ pub type Decided = BTreeMap<Session, Vec<RequestOutcome>>;
 #[derive(Debug)]
 struct ForwardedUpdates {
     writer: Session,
+    arrival: u64,
     words: Arc<Vec<u64>>,
     /// Where its next update begins.
     position: usize,
@@ -51,6 +52,8 @@ impl Owners {
 /// A writer has only so many updates and steps out at a time, which bounds all the queues.
 #[derive(Debug, Default)]
 pub struct Backlog {
+    /// How many lists of updates it has been given.
+    pub arrivals: u64,
     /// Both in order of arrival.
     forwardings: VecDeque<ForwardedUpdates>,
     blocked: Vec<Blocked>,
@@ -68,7 +71,9 @@ pub struct Backlog {
 impl Backlog {
     pub fn push(&mut self, writer: Session, words: Vec<u64>) {
         if !words.is_empty() {
-            self.forwardings.push_back(ForwardedUpdates { writer, words: Arc::new(words), position: 0 });
+            let (arrival, words) = (self.arrivals, Arc::new(words));
+            self.forwardings.push_back(ForwardedUpdates { writer, arrival, words, position: 0 });
+            self.arrivals += 1;
             self.owners.add(writer);
         }
     }
@@ -101,6 +106,13 @@ impl Backlog {
 
     pub fn is_empty(&self) -> bool {
         self.writers().next().is_none()
+    }
+
+    /// Whether an update or a turn is left from the first so many `arrivals`.
+    pub fn has_any_of_the_first(&self, arrivals: u64) -> bool {
+        let copied = self.blocked.iter().chain(self.admission.updates()).map(|update| update.arrival);
+        let unread = self.forwardings.front().map(|forwarding| forwarding.arrival);
+        unread.into_iter().chain(copied).chain(self.turns.arrivals()).any(|arrival| arrival < arrivals)
     }
 
     /// Those who have updates or a turn here. Some may come twice.
@@ -173,8 +185,7 @@ impl Backlog {
         let (writer, had_all) = (update.writer, update.has_all_locks());
         let unheld = update.wanted[update.held..].iter();
         update.held += unheld.take_while(|&&index| batch.holdings.is_held(index)).count();
-        if !update.has_all_locks()
-            || update.kept_from.is_some_and(|place| self.turns.keep_from(writer, place))
+        if !update.has_all_locks() || update.kept_from.is_some_and(|step| self.turns.keep_from(writer, &step))
         {
             return false;
         }
@@ -190,8 +201,8 @@ impl Backlog {
         let outcome = match self.attempt(batch, (writer, update.errand), &update.steps, &update.wanted) {
             Attempt::Over(outcome) => outcome,
             Attempt::AwaitsArbiter => return false,
-            Attempt::OutOfTurn(place) => {
-                update.kept_from = Some(place);
+            Attempt::OutOfTurn(step) => {
+                update.kept_from = Some(step);
                 return false;
             }
             Attempt::LacksLock => unreachable!("a blocked update keeps the locks that it has won"),
@@ -217,7 +228,7 @@ impl Backlog {
         steps: &[Step],
         won: &[HoldingIndex],
     ) -> Attempt {
-        let attempt = batch.attempt(steps, won, |place| self.turns.keep_from(writer, place));
+        let attempt = batch.attempt(steps, won, |step| self.turns.keep_from(writer, step));
         // As in L4, nobody keeps a turn while waiting for another's to end.
         if errand == Errand::UpdateInTurn && !matches!(attempt, Attempt::LacksLock | Attempt::AwaitsArbiter) {
             self.turns.end(writer, batch.holdings);
@@ -233,7 +244,7 @@ impl Backlog {
         forwarding: &mut ForwardedUpdates,
         outcomes: &mut Vec<RequestOutcome>,
     ) -> bool {
-        let (mut steps, writer) = (Vec::new(), forwarding.writer);
+        let (mut steps, writer, arrival) = (Vec::new(), forwarding.writer, forwarding.arrival);
         while let Some((request_id, errand, words)) =
             forwarding::first_update(&forwarding.words[forwarding.position..])
         {
@@ -261,8 +272,10 @@ impl Backlog {
                 continue;
             }
             if errand == Errand::AwaitTurn || size > SMALL_STEPS_MAX {
-                let (update, words) =
-                    (Blocked::new(writer, request_id, errand, size), Arc::clone(&forwarding.words));
+                let (update, words) = (
+                    Blocked::new((writer, arrival), request_id, errand, size),
+                    Arc::clone(&forwarding.words),
+                );
                 self.admission.push(Arrival { update, words, start }, self.turns.has(writer));
                 self.owners.add(writer);
                 continue;
@@ -274,9 +287,12 @@ impl Backlog {
                     }
                     batch.answer(request_id, outcome, outcomes);
                 }
-                Attempt::LacksLock | Attempt::AwaitsArbiter | Attempt::OutOfTurn(_) => {
-                    let mut update = Blocked::new(writer, request_id, errand, size);
+                attempt @ (Attempt::LacksLock | Attempt::AwaitsArbiter | Attempt::OutOfTurn(_)) => {
+                    let mut update = Blocked::new((writer, arrival), request_id, errand, size);
                     update.add(&steps, batch.holdings);
+                    if let Attempt::OutOfTurn(step) = attempt {
+                        update.kept_from = Some(step);
+                    }
                     self.awaits_arbiter |= update.is_bounded;
                     self.blocked.push(update);
                     self.owners.add(writer);

@@ -3,7 +3,6 @@
 use super::holdings::Holdings;
 use super::pursuit::HoldingIndex;
 use crate::model::ids::RequestId;
-use crate::model::table::Place;
 use crate::model::update::Step;
 use crate::wire::forwarding::Errand;
 use crate::wire::inbox::Session;
@@ -13,6 +12,8 @@ use crate::wire::inbox::Session;
 #[derive(Debug)]
 pub struct Blocked {
     pub writer: Session,
+    /// Its place in the order in which the combiner was given its work.
+    pub arrival: u64,
     pub request_id: RequestId,
     pub errand: Errand,
     pub size: usize,
@@ -23,15 +24,32 @@ pub struct Blocked {
     pub is_bounded: bool,
     /// Whether `admission` counts it.
     pub is_let_in: bool,
-    /// The record that it last found in another's turn.
-    pub kept_from: Option<Place>,
+    /// The step that last had to wait for another's turn.
+    pub kept_from: Option<Step>,
 }
 
 impl Blocked {
     /// One of so many steps, which it has yet to be given.
-    pub fn new(writer: Session, request_id: RequestId, errand: Errand, size: usize) -> Blocked {
+    pub fn new(
+        (writer, arrival): (Session, u64),
+        request_id: RequestId,
+        errand: Errand,
+        size: usize,
+    ) -> Blocked {
         let (steps, wanted, held, is_bounded, is_let_in, kept_from) = Default::default();
-        Blocked { writer, request_id, errand, size, steps, wanted, held, is_bounded, is_let_in, kept_from }
+        Blocked {
+            writer,
+            arrival,
+            request_id,
+            errand,
+            size,
+            steps,
+            wanted,
+            held,
+            is_bounded,
+            is_let_in,
+            kept_from,
+        }
     }
 
     pub fn awaits_turn(&self) -> bool {

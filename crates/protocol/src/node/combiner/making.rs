@@ -53,8 +53,8 @@ pub enum Attempt {
     Over(Outcome),
     LacksLock,
     AwaitsArbiter,
-    /// It would change this record in another writer's turn.
-    OutOfTurn(Place),
+    /// This step would change what another writer's turn keeps.
+    OutOfTurn(Step),
     /// No client sends such a thing.
     Malformed,
 }
@@ -110,13 +110,13 @@ impl<'a> Making<'a> {
     }
 
     /// Decides an update. One that commits must be [carried out](Self::carry_out) or [concluded](Self::conclude) before the next.
-    /// `won` is empty, or has the holding of each step that needs one. `is_kept` says which records are in another's turn.
+    /// `won` is empty, or has the holding of each step that needs one. `is_kept` says which changes must wait for another's turn.
     #[inline]
     pub fn attempt(
         &mut self,
         steps: &[Step],
         won: &[HoldingIndex],
-        is_kept: impl Fn(Place) -> bool,
+        is_kept: impl Fn(&Step) -> bool,
     ) -> Attempt {
         let mut next_won = 0;
         self.found.clear();
@@ -142,10 +142,8 @@ impl<'a> Making<'a> {
         if lacks_lock {
             return Attempt::LacksLock;
         }
-        let is_testable = |step: &&Step| step.needs_lock() || step.action.is_bounded();
-        let mut changes = steps.iter().filter(|step| step.change().is_some()).filter(is_testable);
-        if let Some(step) = changes.find(|step| is_kept(step.place)) {
-            return Attempt::OutOfTurn(step.place);
+        if let Some(&step) = steps.iter().find(|step| is_kept(step)) {
+            return Attempt::OutOfTurn(step);
         }
         let is_bounded = steps.iter().any(|step| step.action.is_bounded());
         self.shares_locks = several;

@@ -142,6 +142,16 @@ impl Combiner {
         self.backlog.writers().any(|session| session.incarnation == writer)
     }
 
+    /// The place in its order of arrival of whatever comes next.
+    pub fn next_arrival(&self) -> u64 {
+        self.backlog.arrivals
+    }
+
+    /// Whether an update or a turn that came before that place is not over yet.
+    pub fn has_work_before(&self, arrival: u64) -> bool {
+        self.backlog.has_any_of_the_first(arrival)
+    }
+
     /// R13: decides nothing from the moment at which some waiting update would be overdue. Its records may be unlocked,
     /// so others could be told that it is missing. To be called for each cut, which has dropped those that are too old.
     pub fn limit_decisions(&mut self, overdue_at: impl Fn(Session) -> Time) {

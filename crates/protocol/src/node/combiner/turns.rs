@@ -9,14 +9,14 @@ use super::holdings::Holdings;
 use super::pursuit::HoldingIndex;
 use crate::model::ids::TableId;
 use crate::model::table::Place;
-use crate::model::update::Action;
+use crate::model::update::{Action, Step};
 use crate::node::context::Shared;
 use crate::timing::TURN_MAX;
 use crate::wire::inbox::Session;
 use crate::wire::petition::Petition;
 use crate::{HashMap, Time};
 use farline_verbs::LINE_BYTES;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A record's table and its first line, as a petition names it.
 type Record = (TableId, u64);
@@ -25,8 +25,14 @@ fn record(place: Place) -> Record {
     (place.table, place.offset / LINE_BYTES)
 }
 
+fn changes_a_bounded_counter(step: &Step) -> bool {
+    step.action.is_bounded() && step.change().is_some()
+}
+
 #[derive(Debug)]
 struct Turn {
+    /// That of the request for it.
+    arrival: u64,
     began: Time,
     records: Vec<Record>,
     locks: Vec<HoldingIndex>,
@@ -54,16 +60,27 @@ impl Turns {
         self.under_way.contains_key(&writer)
     }
 
-    /// Whether a record is in the turn of another than `writer`.
+    pub fn arrivals(&self) -> impl Iterator<Item = u64> {
+        self.under_way.values().map(|turn| turn.arrival)
+    }
+
+    /// The turn at a record, if it is that of another than `writer`.
+    fn of_another(&self, writer: Session, record: Record) -> Option<&Turn> {
+        self.kept.get(&record).filter(|&&other| other != writer).map(|other| &self.under_way[other])
+    }
+
+    /// Whether a step of `writer` would change what another's turn keeps.
     #[inline]
-    pub fn keep_from(&self, writer: Session, place: Place) -> bool {
-        !self.kept.is_empty() && self.kept.get(&record(place)).is_some_and(|&other| other != writer)
+    pub fn keep_from(&self, writer: Session, step: &Step) -> bool {
+        !self.kept.is_empty()
+            && step.change().is_some()
+            && self
+                .of_another(writer, record(step.place))
+                .is_some_and(|turn| step.needs_lock() || (turn.is_bounded && step.action.is_bounded()))
     }
 
     pub fn keep_waiting(&mut self, writer: Session, petition: &Petition) -> bool {
-        let is_kept = |record| {
-            self.kept.get(&record).is_some_and(|other| *other != writer && self.under_way[other].is_bounded)
-        };
+        let is_kept = |record| self.of_another(writer, record).is_some_and(|turn| turn.is_bounded);
         let must_wait = self.under_way.values().any(|turn| turn.is_bounded)
             && petition.runs.iter().any(|run| {
                 let changes = run.steps.iter().filter(|step| !matches!(step.action, Action::Bound(..)));
@@ -75,7 +92,7 @@ impl Turns {
     }
 
     /// Takes those out of `blocked` whose turns may begin: all their locks are held, and nothing that came earlier waits for
-    /// any. So turns go in order of arrival, and starve no update. Two that are returned share no record.
+    /// anything that they would keep. So turns go in order of arrival, and starve no update. Two that are returned share no record.
     pub fn take_due(
         &mut self,
         blocked: &mut Vec<Blocked>,
@@ -88,10 +105,19 @@ impl Turns {
             |locks: &[HoldingIndex]| locks.iter().map(|&index| holdings.claim(index, self.counts)).max();
         self.under_way.values().for_each(|turn| _ = claim(&turn.locks));
         let may_keep_counters = has_arbiter && !self.has_kept_petition;
+        // A bounded counter has no lock that could be claimed.
+        let mut counted = BTreeSet::new();
         let is_due = |update: &mut Blocked| {
             // An update takes no time, but it must have gone first.
             let (ahead, awaits_turn) = (claim(&update.wanted).unwrap_or(0), update.awaits_turn());
-            awaits_turn && ahead == 0 && update.has_all_locks() && (may_keep_counters || !update.is_bounded)
+            if update.is_bounded && update.kept_from.is_some() {
+                let changes = update.steps.iter().filter(|step| changes_a_bounded_counter(step));
+                counted.extend(changes.map(|step| record(step.place)));
+            }
+            let are_counters_free = || {
+                may_keep_counters && !update.steps.iter().any(|step| counted.contains(&record(step.place)))
+            };
+            awaits_turn && ahead == 0 && update.has_all_locks() && (!update.is_bounded || are_counters_free())
         };
         blocked.extract_if(..=last, is_due).collect()
     }
@@ -101,6 +127,7 @@ impl Turns {
         let records = Vec::from_iter(asked.steps.iter().map(|step| record(step.place)));
         self.kept.extend(records.iter().map(|&record| (record, asked.writer)));
         let turn = Turn {
+            arrival: asked.arrival,
             began: now,
             records,
             locks: std::mem::take(&mut asked.wanted),

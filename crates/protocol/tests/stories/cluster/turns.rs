@@ -172,3 +172,69 @@ fn a_commit_in_a_turn_takes_one_cut() {
     assert_eq!(outcome_within(&mut rig, ONE, 100), Outcome::Committed);
     assert_eq!(cut(&rig), before + 1);
 }
+
+#[test]
+fn a_turn_that_tests_no_bounded_counter_keeps_none() {
+    let (mut rig, table) = start(2);
+    take_turn(&mut rig, ONE, &steps(table, [0], &[IS_ZERO]));
+    // An update in a turn goes straight to the combiner.
+    send(&mut rig, OTHER, Errand::UpdateInTurn, &steps(table, [0, 1], &[COUNT]));
+    assert_eq!(outcome_within(&mut rig, OTHER, 100), Outcome::Committed);
+}
+
+#[test]
+fn an_update_of_two_records_bounded_counters_goes_before_the_next_turn_at_either() {
+    let (mut rig, table) = start(2);
+    let [first, second] = [0, 1].map(|id| steps(table, [id], &[COUNTS_ZERO]));
+    take_turn(&mut rig, ONE, &first);
+    send(&mut rig, OTHER, Errand::UpdateInTurn, &steps(table, [0, 1], &[COUNT]));
+    rig.run(50);
+    send(&mut rig, OTHER, Errand::AwaitTurn, &second);
+    rig.run(100);
+    assert!(!rig.neighbour().has_done(), "the later turn has begun");
+    send(&mut rig, ONE, Errand::LeaveTurn, &[]);
+    (0..2).for_each(|_| _ = outcome_within(&mut rig, OTHER, 100));
+}
+
+/// Returns how much memory the tables take until it has happened.
+fn begin_dropping_another_table(rig: &mut Rig) -> u64 {
+    let scratch = rig.create(1);
+    let table_bytes = rig.activity(1).table_bytes;
+    rig.send_stray(1, Request::Command(Command::Drop(scratch.table)));
+    table_bytes
+}
+
+/// The first drop of an epoch waits for nobody.
+fn after_a_drop() -> (Rig, Shape) {
+    let (mut rig, table) = start(2);
+    begin_dropping_another_table(&mut rig);
+    rig.run(100);
+    (rig, table)
+}
+
+#[test]
+fn a_drop_waits_for_an_earlier_turn_and_an_earlier_update() {
+    let (mut rig, table) = after_a_drop();
+    take_turn(&mut rig, ONE, &steps(table, [0], &[IS_ZERO]));
+    send(&mut rig, OTHER, Errand::Update, &steps(table, [0], &[ADD]));
+    rig.run(50);
+    let table_bytes = begin_dropping_another_table(&mut rig);
+    rig.run(300);
+    send(&mut rig, ONE, Errand::UpdateInTurn, &steps(table, [0], &KINDS[0]));
+    assert_eq!([ONE, OTHER].map(|who| outcome_within(&mut rig, who, 100)), [Outcome::Committed; 2]);
+    rig.run_until(20, |rig| rig.activity(1).table_bytes < table_bytes);
+}
+
+#[test]
+fn a_drop_waits_for_no_later_turn() {
+    let (mut rig, table) = after_a_drop();
+    let record = steps(table, [0], &[IS_ZERO]);
+    take_turn(&mut rig, ONE, &record);
+    let table_bytes = begin_dropping_another_table(&mut rig);
+    rig.run(50);
+    send(&mut rig, OTHER, Errand::AwaitTurn, &record);
+    rig.run(50);
+    assert_eq!(rig.activity(1).table_bytes, table_bytes);
+    send(&mut rig, ONE, Errand::LeaveTurn, &[]);
+    rig.run_until(30, |rig| rig.activity(1).table_bytes < table_bytes);
+}

@@ -25,6 +25,8 @@ enum Dropping {
     Nothing,
     /// The writers that had joined again `before` this one may each have an update decided first, `until` then.
     Yielding { before: Incarnation, until: Time },
+    /// They have, and so have got their oldest updates to the combiner. Whatever came there before this `arrival` goes first too.
+    Queued { arrival: u64, until: Time },
     /// The writers are evicted, and the combiner's last decisions are on their way to a cut. Nobody may join.
     Clearing,
 }
@@ -56,8 +58,16 @@ impl Drops {
             self.dropping = Dropping::Yielding { before, until };
         }
         let concerned = sessions.concerned_by_drop(draft, &tables);
-        if let Dropping::Yielding { before, until } = self.dropping
-            && concerned.iter().any(|&writer_id| sessions.waits_for_its_turn(writer_id, before))
+        if let Dropping::Yielding { before, until } = self.dropping {
+            if concerned.iter().any(|&writer_id| sessions.waits_for_its_turn(writer_id, before))
+                && !shared.is_due(until)
+            {
+                return false;
+            }
+            self.dropping = Dropping::Queued { arrival: draft.combiner.next_arrival(), until };
+        }
+        if let Dropping::Queued { arrival, until } = self.dropping
+            && draft.combiner.has_work_before(arrival)
             && !shared.is_due(until)
         {
             return false;
