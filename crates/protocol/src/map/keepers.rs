@@ -32,19 +32,25 @@ impl Survey<'_> {
             // The log may be dropped before one that is being replaced has had it.
             let new = positions[member.index()]
                 .filter(|&new| next.cause(new).is_none_or(|it| it == Cause::Late))?;
-            let first = match self.copy(member, shard) {
+            let mut needs = match self.copy(member, shard) {
                 Some(copy) if copy.base != Base::Complete => return None,
-                Some(copy) if copy.applied >= self.last => keepers.len(),
-                Some(copy) if copy.applied >= began => of_last_epoch,
-                _ => self.map.complete_replicas(shard).any(|it| it == member).then_some(0)?,
+                Some(copy) if copy.applied >= self.last => Vec::new(),
+                // The same goes for one that was being replaced until now, so only those count that say that they have its log.
+                Some(copy) if copy.applied >= began && self.map.staying(shard).all(|it| it != member) => {
+                    let has_log = |&holder: &MemberIndex| self.of_only(holder).has_log_for(member, copy);
+                    vec![those_left(&old.holders.iter().copied().filter(has_log).collect())]
+                }
+                Some(copy) if copy.applied >= began => keepers[of_last_epoch..].to_vec(),
+                _ => self.map.complete_replicas(shard).any(|it| it == member).then(|| keepers.clone())?,
             };
-            Some((new, Vec::from_iter(keepers[first..].iter().filter(|keepers| !keepers.contains(&new)))))
+            needs.retain(|keepers| !keepers.contains(&new));
+            Some((new, needs))
         };
         let replicas: Vec<_> = old.replicas().filter_map(needs).collect();
         let level = replicas.iter().filter(|(_, needs)| needs.is_empty()).map(|&(member, _)| member);
         // Each stretch must be on as many machines as the replicas are, or their number would promise too much.
         let least = next.machines_of(replicas.iter().map(|&(member, _)| member)).min(COPIES);
-        let is_safe = |keepers: &&Keepers| next.machines_of(level.clone().chain(keepers.to_vec())) >= least;
+        let is_safe = |keepers: &Keepers| next.machines_of(level.clone().chain(keepers.to_vec())) >= least;
         let complete = replicas.iter().filter(|(_, needs)| needs.iter().all(is_safe));
         let complete = complete.map(|&(member, _)| member).collect();
 
@@ -52,5 +58,11 @@ impl Survey<'_> {
         keepers.sort_unstable();
         keepers.dedup();
         (keepers, complete)
+    }
+
+    /// The survey in which no other member takes part.
+    fn of_only(&self, member: MemberIndex) -> Self {
+        let inventory = |it: MemberIndex| self.inventories[it.index()].filter(|_| it == member);
+        Survey { inventories: self.map.indexes().map(inventory).collect(), ..*self }
     }
 }

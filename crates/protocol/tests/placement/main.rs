@@ -6,8 +6,8 @@ mod pairs;
 mod tight;
 
 use farline_protocol::map::{
-    Base, COPIES, Cause, CopyReport, Inventory, Map, Member, Position, Standing, Stretch, Succession, Survey,
-    Trailing,
+    Base, COPIES, Cause, CopyReport, Follower, Inventory, Map, Member, Placement, Position, Standing,
+    Stretch, Succession, Survey, Trailing,
 };
 use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use farline_protocol::wire::message;
@@ -285,4 +285,28 @@ fn a_large_cluster_is_founded_on_few_trios_and_each_member_still_has_many_neighb
             assert!(neighbours.len() > 6, "{} among {machines} machines", neighbours.len());
         }
     }
+}
+
+/// The log is not kept for a replica that is being replaced. So a holder that is not heard may have dropped what it lacks.
+#[test]
+fn a_replica_that_was_being_replaced_displaces_no_other_while_a_keeper_of_its_log_is_not_heard() {
+    let [kept, successor, lost] = [0, 2, 3].map(MemberIndex);
+    let mut old = Map::first_with_shards(7, Epoch(1), 1, (0..4).map(|it| member(it, it)).collect());
+    let follower = |member, is_complete| Follower { member, is_complete, counts: false };
+    old.shards[0] = Placement {
+        holders: [kept, MemberIndex(1), successor].into(),
+        since: [old.began; 2][..].into(),
+        followers: vec![follower(lost, true), follower(successor, false)],
+        ..Placement::default()
+    };
+    old.standings[lost.index()].trailing =
+        Some(Trailing { cause: Cause::Lost, after: old.began, epochs: [old.epoch; 2] });
+    let next = |successor_trails| {
+        let roll = old.members.iter().cloned().zip([None, None, successor_trails, None]).collect();
+        follow(&old, roll, |_, _| true).expect("two replicas serve").shards.remove(0)
+    };
+    assert!(next(None).serving().contains(&lost));
+    let placement = next(Some(Cause::Late));
+    assert!(!placement.serving().contains(&lost), "{placement:?}");
+    assert!(placement.replicas().any(|it| it == successor), "{placement:?}");
 }
