@@ -238,3 +238,12 @@ fn a_drop_waits_for_no_later_turn() {
     send(&mut rig, ONE, Errand::LeaveTurn, &[]);
     rig.run_until(30, |rig| rig.activity(1).table_bytes < table_bytes);
 }
+
+/// A steward is one writer for all the workers of its machine.
+#[test]
+#[ignore = "a known issue: a writer's later batches wait behind a petition that a turn keeps"]
+fn a_turn_at_a_bounded_counter_holds_up_no_update_of_other_records() {
+    let (mut rig, table) = in_a_turn(Rig::new(3), KINDS[1]);
+    send(&mut rig, OTHER, Errand::Update, &steps(table, [1], &[ADD]));
+    assert_eq!(outcome_within(&mut rig, OTHER, 100), Outcome::Committed);
+}
