@@ -2,6 +2,8 @@
 
 The random walk found it, with eight machines on one core, in 1839ed06 too. `checks/known/etcd-storm-after-a-power-cut.py` shows it.
 
+The back-off below has since given way to [one request at a time](../one-request-at-a-time.md), and so has its test.
+
 **Cause.** Each machine has three or four threads that ask etcd. While one gets no answer it sends ten copies a second, and each copy that is
 given up takes its connection along. So the machines opened about 290 connections a second, whose handshakes kept etcd from answering.
 

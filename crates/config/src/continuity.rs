@@ -3,13 +3,17 @@
 //! Nothing in a store's data can show that, since a backup has it all. But etcd is restored only by starting its members
 //! anew, and each tells in its metrics when its process began. A directory's head is one file for all its life.
 //! To write an old value into a running etcd is a break too.
+//!
+//! A verdict cannot wait for members that are silent. So a break that they could still outvote is reported, but stays under
+//! *appeal*. It is withdrawn if their late answers would have prevented it.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::channel;
 use std::sync::{Mutex, MutexGuard};
-use std::thread;
 use std::time::{Duration, Instant};
 
+use crate::gateway::Gateway;
+use crate::lines::Kind;
 use crate::members::Members;
 use crate::{Backend, ConfigStore};
 
@@ -26,6 +30,8 @@ pub enum Break {
     /// More of them have run on than have been started anew.
     #[default]
     None,
+    /// The same, and the last break that was reported has turned out to be none.
+    Withdrawn,
     /// None had been seen before.
     Unknown,
     /// Those that have been started anew could outvote the rest.
@@ -33,50 +39,81 @@ pub enum Break {
 }
 
 /// One life of one part of the store: a process of a member of etcd, or a directory's head.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Life {
     pub part: String,
     pub began: Option<String>,
 }
 
+/// For each part: when it began, and when it was last seen.
+#[derive(Clone, Debug, Default)]
+struct Lives(BTreeMap<String, (Option<String>, Instant)>);
+
+impl Lives {
+    /// How many of these parts have run on, and how many have not. One that has joined since shows nothing either way.
+    fn tally<'a>(&self, lives: impl IntoIterator<Item = &'a Life>) -> (usize, usize) {
+        let has_run_on = |life: &Life| {
+            let (began, seen) = self.0.get(&life.part)?;
+            Some(*began == life.began && (began.is_some() || seen.elapsed() < UNTOLD_GAP_MAX))
+        };
+        let answers = Vec::from_iter(lives.into_iter().filter_map(has_run_on));
+        let same = answers.iter().filter(|&&it| it).count();
+        (same, answers.len() - same)
+    }
+}
+
+/// The last break, while silent parts could still show that it was none.
+#[derive(Debug)]
+struct Appeal {
+    before: Lives,
+    /// The latest answer of each part since.
+    answers: BTreeMap<String, Life>,
+}
+
+impl Appeal {
+    /// Whether the store has run on after all, once that is decided.
+    fn hear(&mut self, lives: &[Life]) -> Option<bool> {
+        self.answers.extend(lives.iter().map(|life| (life.part.clone(), life.clone())));
+        let (same, other) = self.before.tally(self.answers.values());
+        (same > other || self.before.0.len() <= 2 * other).then_some(same > other)
+    }
+}
+
 #[derive(Debug, Default)]
 struct Known {
-    /// For each part: when it began, and when it was last seen.
-    lives: BTreeMap<String, (Option<String>, Instant)>,
+    lives: Lives,
     /// That of the value in etcd.
     origin: Option<(u64, u64)>,
     /// The worst that has been found since the last [`Continuity::check`].
     unreported: Break,
+    appeal: Option<Appeal>,
 }
 
 impl Known {
-    /// How many of these parts have run on, and how many have not. One that has joined since shows nothing either way.
-    fn tally(&self, lives: &[Life]) -> (usize, usize) {
-        let has_run_on = |life: &Life| {
-            let (began, seen) = self.lives.get(&life.part)?;
-            Some(*began == life.began && (began.is_some() || seen.elapsed() < UNTOLD_GAP_MAX))
-        };
-        let count = |answer| lives.iter().filter(|life| has_run_on(life) == Some(answer)).count();
-        (count(true), count(false))
-    }
-
     fn note(&mut self, lives: Vec<Life>, origin: Option<(u64, u64)>) {
         let is_rewritten = self.origin.zip(origin).is_some_and(|(old, new)| old != new);
         self.origin = origin.or(self.origin);
-        let (same, other) = self.tally(&lives);
-        let found = if self.lives.is_empty() {
-            Break::Unknown
+        let (same, other) = self.lives.tally(&lives);
+        if self.lives.0.is_empty() {
+            self.unreported = self.unreported.max(Break::Unknown);
         } else if is_rewritten || same <= other {
-            Break::Found
-        } else {
-            Break::None
-        };
+            // To withdraw this break must not withdraw another that is reported with it.
+            let may_appeal = !is_rewritten && self.unreported == Break::None;
+            self.appeal = may_appeal.then(|| Appeal { before: self.lives.clone(), answers: BTreeMap::new() });
+            self.unreported = Break::Found;
+        }
+        if let Some(has_run_on) = self.appeal.as_mut().and_then(|appeal| appeal.hear(&lives)) {
+            self.appeal = None;
+            if has_run_on {
+                self.unreported =
+                    if self.unreported == Break::Found { Break::None } else { Break::Withdrawn };
+            }
+        }
         // The parts of the old store may still run somewhere.
         if is_rewritten || same == 0 {
-            self.lives.clear();
+            self.lives.0.clear();
         }
-        self.lives.extend(lives.into_iter().map(|life| (life.part, (life.began, Instant::now()))));
-        self.unreported = self.unreported.max(found);
+        self.lives.0.extend(lives.into_iter().map(|life| (life.part, (life.began, Instant::now()))));
     }
 }
 
@@ -98,7 +135,7 @@ impl Continuity {
 
     /// Whether there is anything to compare with.
     pub fn has_begun(&self) -> bool {
-        !self.known().lives.is_empty()
+        !self.known().lives.0.is_empty()
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
@@ -117,19 +154,22 @@ impl Continuity {
 
     fn ask_members(&self, members: &mut Members, is_urgent: bool) -> Vec<Life> {
         let (endpoints, (answer, answers)) = (members.endpoints(), channel());
-        for endpoint in &endpoints {
+        let ask = |endpoint: &String| {
             let (line, endpoint, answer) =
                 (members.lines()(endpoint, ANSWER_WAIT), endpoint.clone(), answer.clone());
-            let ask = move || line.metrics().map(|metrics| answer.send(life_in(&metrics, &endpoint)));
-            let _or_it_counts_as_silent = thread::Builder::new().name("etcd".into()).spawn(ask);
-        }
+            let ask = move |gateway: &Gateway| {
+                let _asker_may_be_gone = gateway.metrics().map(|it| answer.send(life_in(&it, &endpoint)));
+            };
+            line.send(Kind::Local, ask).ok()
+        };
+        let _tickets = Vec::from_iter(endpoints.iter().map(ask));
         drop(answer);
         let (mut lives, mut wait) = (Vec::<Life>::new(), ANSWER_WAIT);
         while let Ok(life) = answers.recv_timeout(wait) {
             lives.retain(|it| it.part != life.part);
             lives.push(life);
-            let (same, other) = self.known().tally(&lives);
-            if is_urgent && 2 * same > endpoints.len() {
+            let (same, other) = self.known().lives.tally(&lives);
+            if is_urgent && 2 * same > endpoints.len() && self.known().appeal.is_none() {
                 break;
             }
             wait =
@@ -144,5 +184,44 @@ fn life_in(metrics: &str, endpoint: &str) -> Life {
     Life {
         part: line("etcd_server_id{").unwrap_or(endpoint).into(),
         began: line("process_start_time_seconds ").map(Into::into),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each word is one look, with a digit for the life of each part that answers. At a `?` it is asked what it has found.
+    fn findings(looks: &str) -> Vec<Break> {
+        let (mut known, mut findings) = (Known::default(), Vec::new());
+        for look in looks.split(' ') {
+            let answers = look.char_indices().filter(|(_, life)| life.is_ascii_digit());
+            let lives = answers.map(|(part, life)| Life { part: part.to_string(), began: Some(life.into()) });
+            known.note(lives.collect(), Some((1, look.contains('!').into())));
+            findings.extend(look.ends_with('?').then(|| std::mem::take(&mut known.unreported)));
+        }
+        findings.split_off(1)
+    }
+
+    #[test]
+    fn a_break_is_withdrawn_only_if_the_late_answers_outvote_it() {
+        use Break::{Found, None, Withdrawn};
+        for (looks, expected) in [
+            ("111? -21? -21? 121? 121?", &[Found, None, Withdrawn, None][..]),
+            ("111? -21 121?", &[None]),
+            ("11111? -2211? 12211?", &[Found, Withdrawn]),
+            // Only parts answer that have joined since.
+            ("111? ---11? 1--11?", &[Found, Withdrawn]),
+            ("111? -21? 221? 221?", &[Found, None, None]),
+            // A part that was started anew still counts when it has fallen silent.
+            ("111? -21? --1? 2-1?", &[Found, None, Found]),
+            // The value has been written by another (`!`).
+            ("111? -21!? 121!?", &[Found, None]),
+            ("111? -21? -21!? 121!?", &[Found, Found, None]),
+            // A real break is waiting to be reported.
+            ("111? 222 -32 232?", &[Found]),
+        ] {
+            assert_eq!(findings(looks), expected, "{looks}");
+        }
     }
 }

@@ -5,16 +5,19 @@
 
 mod addresses;
 mod compression;
+mod connection;
 mod continuity;
 mod directory;
 mod error;
 mod etcd;
+mod gateway;
 mod generation;
 mod guarded;
 mod health;
 mod identity;
 mod last_word;
 mod ledger;
+mod lines;
 mod members;
 mod name;
 mod own_folder;
@@ -33,13 +36,13 @@ pub use compression::as_in_etcd;
 pub use continuity::{Break, Continuity};
 pub use error::Error;
 pub use etcd::LARGE_VALUE_BYTES;
+pub use gateway::prepare_for_forks;
 pub use generation::Generation;
 pub use guarded::Credentials;
 pub use health::{EtcdHealth, SEATS, Voter, spare_machines};
 pub use identity::{Mark, Past};
 pub use last_word::LastWord;
 pub use ledger::{Ledger, Seat, Service};
-pub use members::prepare_for_forks;
 pub use name::ClusterName;
 pub use own_folder::{make_own_folder, require_own_folder};
 pub use place::{PLACE_FILE, is_copy, record_place};
@@ -112,7 +115,7 @@ impl ConfigStore {
     }
 
     /// For one of the many processes on which no failover waits. They spread over etcd's members, and the longer a request
-    /// goes unanswered, the more seldom they repeat it.
+    /// goes unanswered, the more seldom they ask another. One that is expressly not patient goes before the others of its process.
     pub fn set_patient(&mut self, is_patient: bool) {
         if let Backend::Etcd(etcd) = &mut self.0 {
             etcd.members.set_patient(is_patient);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
+use crate::gateway::LIST;
 use crate::members::{Members, at_once, number};
 use crate::{ClusterName, Error, Ledger, SEATS, Seat, Service};
 
@@ -106,11 +107,16 @@ impl EtcdRoster {
         EtcdRoster { members: Members::new(cluster), cluster: cluster.clone(), key }
     }
 
+    /// As [`ConfigStore::set_patient`](crate::ConfigStore::set_patient).
+    pub fn set_patient(&mut self, is_patient: bool) {
+        self.members.set_patient(is_patient);
+    }
+
     /// Fails without a quorum.
     pub fn call_roll(&mut self) -> Result<Roll, Error> {
         let read = self.members.ask("range", json!({ "key": self.key }), None)?;
         // Any member lists from what it knows, but the one that has just served a read is up to date.
-        let members = members_in(&self.ask_at(&read.endpoint, "cluster/member/list", json!({}))?)?;
+        let members = members_in(&self.ask_at(&read.endpoint, LIST, json!({}))?)?;
         self.members.learn(members.iter().filter(|it| !it.is_learner).map(EtcdMember::endpoint).collect());
         let (header, held) = (&read.body["header"], &read.body["kvs"][0]);
         let ledger = held["value"].as_str().map_or(Some(Ledger::default()), ledger_in);
@@ -261,7 +267,7 @@ impl EtcdRoster {
         json!({ "key": self.key, "value": BASE64_STANDARD.encode(json!(ledger).to_string()) })
     }
 
-    fn ask_at(&self, endpoint: &str, call: &str, request: Value) -> Result<Value, Error> {
+    fn ask_at(&self, endpoint: &str, call: &'static str, request: Value) -> Result<Value, Error> {
         let answer = self.members.lines()(endpoint, ANSWER_WAIT).ask(call, &request);
         answer.map_err(|failure| Error::Etcd(format!("{endpoint}: {}", failure.reason)))
     }

@@ -39,8 +39,16 @@ impl ClusterName {
     }
 }
 
+/// Whom a connection to etcd trusts, and how it proves itself.
+#[derive(Clone)]
+pub(crate) struct EtcdTls {
+    pub config: TlsConfig,
+    /// It is the same for two that may share connections.
+    pub fingerprint: blake3::Hash,
+}
+
 /// `None` if etcd is to be reached by plain HTTP.
-pub(crate) fn etcd_config(cluster: &ClusterName) -> Result<Option<TlsConfig>, String> {
+pub(crate) fn etcd_config(cluster: &ClusterName) -> Result<Option<EtcdTls>, String> {
     let [authorities, chain, key] = if cluster.is_guarded() {
         let own = cluster.credentials(Vec::new()).map_err(|error| error.to_string())?;
         let issued =
@@ -53,6 +61,10 @@ pub(crate) fn etcd_config(cluster: &ClusterName) -> Result<Option<TlsConfig>, St
             PemFile::read(KEY_VARIABLE)?,
         ]
     };
+    // The certificates that a guarded cluster's machines issue to themselves all have the same rights.
+    let shown = chain.iter().filter(|_| !cluster.is_guarded());
+    let files = Vec::from_iter(authorities.iter().chain(shown).map(|it| &it.bytes[..]));
+    let fingerprint = blake3::hash(&files.join(&0));
     let identity = match (chain, key) {
         (None, None) => None,
         (Some(chain), Some(key)) if authorities.is_some() => Some(identity(&chain, &key)?),
@@ -67,7 +79,7 @@ pub(crate) fn etcd_config(cluster: &ClusterName) -> Result<Option<TlsConfig>, St
         .unversioned_rustls_crypto_provider(provider())
         .root_certs(RootCerts::new_with_certs(&authorities.certificates()?))
         .client_cert(identity);
-    Ok(Some(config.build()))
+    Ok(Some(EtcdTls { config: config.build(), fingerprint }))
 }
 
 /// What a failure to reach etcd should add, since neither side can say that the other speaks differently.

@@ -3,6 +3,8 @@
 #[path = "store/continuity.rs"]
 mod continuity;
 mod etcd_server;
+#[path = "store/lines.rs"]
+mod lines;
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -187,29 +189,6 @@ fn etcd_is_reached_past_a_closed_and_a_silent_endpoint() {
 
     let nowhere: ClusterName = format!("etcd://{closed}/test").parse().unwrap();
     assert!(nowhere.config_store().read().unwrap_err().to_string().contains(&closed));
-}
-
-/// Each copy that it gives up costs etcd a connection, and with TLS a handshake.
-#[test]
-fn members_that_have_all_been_silent_for_long_get_a_fifth_of_the_calls_until_one_refuses() {
-    let mut silent = Vec::from([(); 5].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()));
-    silent.iter().for_each(|it| it.set_nonblocking(true).unwrap());
-    let endpoints = Vec::from_iter(silent.iter().map(|it| it.local_addr().unwrap().to_string()));
-    let mut store =
-        format!("etcd://{}/test", endpoints.join(",")).parse::<ClusterName>().unwrap().config_store();
-    let mut calls_per_second = |silent: &[TcpListener]| {
-        let began = Instant::now();
-        store.read().unwrap_err();
-        let calls: usize = silent.iter().map(|it| it.incoming().map_while(Result::ok).count()).sum();
-        calls as f64 / began.elapsed().as_secs_f64()
-    };
-    let [first, _, third] = [(); 3].map(|()| calls_per_second(&silent));
-    assert!(
-        first > 4.0 && third < 3.0,
-        "they were called {first:.1} times a second, and later {third:.1} times"
-    );
-    silent.pop();
-    assert!(calls_per_second(&silent) > 3.0);
 }
 
 /// Two stores that have each had one value are as one that has been emptied in between.

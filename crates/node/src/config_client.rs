@@ -111,6 +111,7 @@ fn left_by_stop(stored: &Configuration) -> Option<Configuration> {
 fn as_check(found: Break) -> StoreCheck {
     match found {
         Break::None => StoreCheck::Unbroken,
+        Break::Withdrawn => StoreCheck::Withdrawn,
         Break::Unknown => StoreCheck::First,
         Break::Found => StoreCheck::Broken,
     }

@@ -88,6 +88,7 @@ impl Keeper {
 
     /// Makes the next change of members that falls to this machine. Returns whether there was none.
     pub fn take_step(&mut self) -> Result<bool> {
+        self.roster.set_patient(!self.has_member());
         let roll = self.roster.call_roll();
         let may_be_copy =
             self.has_member() && !roll.as_ref().is_ok_and(|it| it.ledger.superseded_by.is_empty());

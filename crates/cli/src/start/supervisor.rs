@@ -89,6 +89,8 @@ pub fn supervise(plan: Plan) -> Result<ExitCode> {
     node::as_daemon(|_| {
         let ((ending, ended), (parting, parted)) = (mpsc::channel(), mpsc::channel());
         let is_guarded = plan.cluster().is_guarded();
+        // Its threads' many questions then all share the same connections.
+        let _keeps_connections = plan.cluster().config_store();
         let node_pid = Arc::default();
         let machine = Arc::new(Machine {
             plan,

@@ -19,6 +19,7 @@ mod rig;
 mod rolling;
 mod salvage;
 mod shortage;
+mod stalled_etcd;
 mod surroundings;
 mod survivors;
 mod tails;

@@ -68,6 +68,20 @@ fn members_may_be_restarted_in_turn_and_the_leader_may_go_but_a_majority_must_ru
 }
 
 #[test]
+fn a_restart_beside_a_silent_member_is_a_break_only_until_that_answers() {
+    let mut members = EtcdServer::start_group(3);
+    let mut store = cluster_in(&members).parse::<farline_config::ClusterName>().unwrap().config_store();
+    let continuity = begin(&mut store);
+    members[0].silence();
+    restart(&mut members[1..2]);
+    assert_eq!(check(&continuity, &mut store), Break::Found);
+    assert_eq!(check(&continuity, &mut store), Break::None);
+    members[0].wake();
+    assert!((0..20).any(|_| continuity.follow(&mut store)), "the break stands");
+    assert_eq!(check(&continuity, &mut store), Break::Withdrawn);
+}
+
+#[test]
 fn old_values_that_are_written_into_a_running_etcd_are_a_break_and_swaps_are_none() {
     let etcd = EtcdServer::start();
     let (mut store, mut other) = (etcd.cluster("c").config_store(), etcd.cluster("c").config_store());

@@ -2,6 +2,10 @@
 //!
 //! A store cannot go back while it runs. So the host finds out whether it has run without a *break*. After one, a node
 //! believes it again only on the members' answers. If it cannot wait for those, it puts the map in doubt (C10).
+//!
+//! The time before a node's first check is *unwatched*, and may hide a break. In a large cluster every new witness has such
+//! a time, and to ask sealed members to vouch would send them all to the store for the next map. So it counts only the
+//! answers of unsealed members, and takes that time for a break only once it needs the proof.
 
 use super::selection::View;
 use crate::Time;
@@ -14,10 +18,25 @@ use farline_verbs::rules::Rule;
 pub enum StoreCheck {
     /// It has run throughout, and so has forgotten nothing.
     Unbroken,
+    /// The same, and the last break that it has reported was none. Parts that were silent then have shown that.
+    Withdrawn,
     /// There has been no check before.
     First,
     /// So much of it has been started anew that it may have gone back. A reboot looks just like a boot from an old disk.
     Broken,
+}
+
+/// What a node has against the store, besides any doubt that the store itself shows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Trust {
+    /// It has not found its own map there and free of doubt, since it began or since a break.
+    #[default]
+    Lacking,
+    Given,
+    /// It was given until the last break.
+    Suspended,
+    /// That break has been withdrawn. So the store has forgotten nothing, and a doubt in it has no ground.
+    Restored,
 }
 
 #[derive(Debug, Default)]
@@ -30,6 +49,9 @@ pub struct Continuity {
     pub is_check_due: bool,
     /// When this node learnt of a break that nothing has made up for, by the clock that counts its stops.
     broken_at: Option<Time>,
+    /// When it made its first check, if nothing has made up for the time before that, and it is not taken for a break.
+    unwatched_until: Option<Time>,
+    trust: Trust,
     /// Whether the request under way puts the map in doubt.
     pub has_sent_doubt: bool,
     /// The epoch of a map that this node has sent to the store, and that leaves out members which could go on alone.
@@ -50,16 +72,27 @@ impl Continuity {
     }
 
     /// Takes the store's response, and returns whether there is known to have been a break before it.
-    pub fn note_response(&mut self, now: Time, found: &Configuration, has_map: bool) -> bool {
+    pub fn note_response(&mut self, now: Time, found: &Configuration, own: Option<&Map>) -> bool {
         let check = self.fresh.take();
         self.is_checked = check.is_some();
         self.has_older_response = std::mem::take(&mut self.has_older_request);
         self.is_check_due &= !self.is_checked;
-        let is_break = Rule::C10.holds()
-            && Rule::C11.holds()
-            && (check == Some(StoreCheck::Broken) || (check == Some(StoreCheck::First) && has_map));
-        if is_break {
-            self.broken_at = Some(now);
+        // If a break that comes with this response is withdrawn, the response has been as good as any.
+        if !self.has_gap() && !found.is_in_doubt && own.is_some() && found.map().map(|it| &**it) == own {
+            self.trust = Trust::Given;
+        }
+        let check = check.filter(|_| Rule::C10.holds() && Rule::C11.holds());
+        if check == Some(StoreCheck::Broken) {
+            let was_given = matches!(self.trust, Trust::Given | Trust::Restored);
+            self.trust = if was_given { Trust::Suspended } else { Trust::Lacking };
+            (self.broken_at, self.unwatched_until) = (Some(now), None);
+        } else if let (Some(StoreCheck::First), Some(own)) = (check, own) {
+            (self.unwatched_until, self.trust) = (Some(now), Trust::Lacking);
+            if !own.is_large() || found.is_in_doubt {
+                self.insist(now);
+            }
+        } else if check == Some(StoreCheck::Withdrawn) && self.trust == Trust::Suspended {
+            (self.broken_at, self.withheld_since, self.trust) = (None, None, Trust::Restored);
         } else if found.is_in_doubt && self.has_sent_doubt {
             // Only fresh answers or an operator's word end that. A doubt that came with a backup could be ended by a
             // swap that has been on its way since then.
@@ -69,18 +102,34 @@ impl Continuity {
         let has_venture = found.map().is_some_and(|map| Some(map.epoch) == self.venture);
         self.withheld_since =
             self.broken_at.or(self.withheld_since.filter(|_| found.is_in_doubt)).filter(|_| has_venture);
-        is_break && check != Some(StoreCheck::First)
+        check == Some(StoreCheck::Broken)
+    }
+
+    /// Something waits for the proof, so from now on any unwatched time counts as a break.
+    pub fn insist(&mut self, now: Time) {
+        self.broken_at = self.unwatched_until.take().map(|_| now).or(self.broken_at);
+    }
+
+    /// Whether the store may have gone back at some time that nothing has made up for.
+    fn has_gap(&self) -> bool {
+        self.is_broken() || self.unwatched_until.is_some()
+    }
+
+    /// C10: whether a doubt in the last response can only have come from a break that was none.
+    pub fn refutes_doubt(&self) -> bool {
+        self.trust == Trust::Restored && self.is_proven()
     }
 
     pub fn awaits_answers(&self) -> bool {
-        self.is_broken() || self.withheld_since.is_some()
+        self.has_gap() || self.withheld_since.is_some()
     }
 
     /// An answer counts from when its probe was sent, since it may have waited while this node was stopped.
     pub fn note_answers(&mut self, view: &View) {
         if self.broken_at.is_some_and(|moment| !view.since(moment).may_be_left_behind()) {
-            self.forget_break();
+            self.broken_at = None;
         }
+        self.unwatched_until.take_if(|moment| !view.since(*moment).unsealed().may_be_left_behind());
         let Some(since) = self.withheld_since else { return };
         let knows_no_other = |member: MemberIndex| {
             let observed = &view.detector.nodes[member.index()];
@@ -99,7 +148,7 @@ impl Continuity {
 
     /// A node that is no member proposes nothing, and becomes one only through a coordinator that is sure of the store.
     pub fn forget_break(&mut self) {
-        self.broken_at = None;
+        (self.broken_at, self.unwatched_until, self.trust) = (None, None, Trust::Lacking);
     }
 
     pub fn is_broken(&self) -> bool {
@@ -108,20 +157,21 @@ impl Continuity {
 
     /// Whether the last response is known to have come from a store that has forgotten nothing.
     pub fn is_proven(&self) -> bool {
-        (self.is_checked && !self.is_broken()) || !Rule::C11.holds()
+        (self.is_checked && !self.has_gap()) || !Rule::C11.holds()
     }
 
     pub fn wants_check(&self) -> bool {
-        self.is_check_due || self.venture.is_some()
+        self.is_check_due || self.venture.is_some() || self.trust == Trust::Restored
     }
 
     /// Returns whether the map `next` may be sent to the store now, in place of `old`.
-    pub fn admit(&mut self, old: &Map, next: &Map) -> bool {
+    pub fn admit(&mut self, now: Time, old: &Map, next: &Map) -> bool {
         let is_left_out =
             |it: MemberIndex| next.index_of(old.members[it.index()].id).is_none_or(|it| !next.is_active(it));
         if !old.have_every_shard(is_left_out) {
             return true;
         }
+        self.insist(now);
         self.venture = Some(next.epoch).filter(|_| self.is_proven()).or(self.venture);
         self.is_proven()
     }
@@ -183,6 +233,12 @@ impl<'a> View<'a> {
     fn since(&self, moment: Time) -> View<'a> {
         let answers = self.statuses.iter().zip(&self.detector.nodes);
         let statuses = answers.map(|(status, it)| status.filter(|_| it.status_asked_at >= moment)).collect();
+        View { statuses, ..*self }
+    }
+
+    /// This view with only the answers of members that were not sealed, and so had nothing to renounce.
+    fn unsealed(&self) -> View<'a> {
+        let statuses = self.statuses.iter().map(|it| it.filter(|it| it.sealed <= self.map().epoch)).collect();
         View { statuses, ..*self }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Any node that finds the store behind its own map puts that back at once, *in doubt*. That stops every proposal, and
 //! keeps new nodes from founding a second cluster. A later map replaces it in the same way. The doubt ends when the
-//! members' answers show that no later map can have served, or at an operator's word. The epochs then leap.
+//! members' answers show that no later map can have served, when the break that led to it turns out to be none, or at an
+//! operator's word. The epochs then leap.
 
 use super::selection::View;
 use super::store::ConfigStore;
@@ -134,11 +135,12 @@ impl Custody {
         is_news && epoch.is_some()
     }
 
-    /// Whether the doubt is over, by a `view` that has been taken since it began.
-    pub fn can_end_doubt(&self, now: Time, view: &View) -> bool {
+    /// Whether the doubt is over, by a `view` that has been taken since it began, or since its cause `is_refuted` (C11).
+    pub fn can_end_doubt(&self, now: Time, view: &View, is_refuted: bool) -> bool {
         let Some((since, _)) = self.doubt else { return false };
         let is_whole = view.map().indexes().all(|member| view.vouches(member));
-        !view.shows_later_map() && (is_whole || (now >= since + PUTTING_BACK_TIME && !view.may_be_outdated()))
+        let is_last = is_refuted || !view.may_be_outdated();
+        !view.shows_later_map() && (is_whole || (now >= since + PUTTING_BACK_TIME && is_last))
     }
 }
 

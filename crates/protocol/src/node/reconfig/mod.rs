@@ -246,8 +246,8 @@ impl Reconfiguration {
         if let Some(is_reached) = self.store.take_response(shared.now) {
             let intent = self.intent.take();
             if is_reached {
-                let had_break =
-                    self.continuity.note_response(shared.now, &self.store.known, replica.map().is_some());
+                let own = replica.map().map(|map| &**map);
+                let had_break = self.continuity.note_response(shared.now, &self.store.known, own);
                 if had_break {
                     // It may have forgotten a map of that very epoch.
                     self.end_proposal();

@@ -36,6 +36,10 @@ impl Reconfiguration {
         if replica.map().map_or(names_this_node, is_of_one_history)
             && self.continuity.takes_word_for(opened.map.epoch)
         {
+            // Another node may have seen this one's map in the store before the swap has returned.
+            if self.proposal.as_ref().is_some_and(|it| it.epoch == opened.map.epoch) {
+                self.spread(outbox, replica.map().map(|old| &**old), &opened);
+            }
             return self.opened(shared, replica, outbox, opened);
         }
         self.store.poll(shared, POLL_INTERVAL);
@@ -87,23 +91,7 @@ impl Reconfiguration {
         let is_own = self.bootstrap.end() || self.proposal.as_ref().is_some_and(|it| it.epoch == map.epoch);
         let witnesses = map.witnesses().iter().map(|witness| &map.members[witness.index()]);
         if is_own {
-            let left_out = old.iter().flat_map(|old| &old.members).filter(|it| map.index_of(it.id).is_none());
-            let difference =
-                old.as_ref().filter(|old| old.is_large()).and_then(|old| Difference::between(old, &opened));
-            let proposal = self.proposal.as_ref().filter(|_| difference.is_some());
-            let (abreast, others): (Vec<_>, Vec<_>) = map
-                .members
-                .iter()
-                .chain(left_out)
-                .partition(|it| proposal.is_some_and(|proposal| proposal.has_tail(it.id)));
-            if let Some(difference) = difference {
-                tell(
-                    outbox,
-                    &Request::OpenNext(Box::new(difference)),
-                    abreast.iter().map(|member| member.address),
-                );
-            }
-            announce(outbox, &opened, others.iter().map(|member| member.address));
+            self.spread(outbox, old.as_deref(), &opened);
         } else if old.is_some_and(|old| old.epoch < map.epoch && old.index_of(shared.me.id).is_some()) {
             // Its coordinator may have died before telling anybody. The witnesses pass the news on as they probe.
             announce(outbox, &opened, witnesses.map(|member| member.address));
@@ -131,6 +119,27 @@ impl Reconfiguration {
             self.proposal = Some(Proposal::new(history, epoch, opened, given_up, unopposed_at));
         }
         Ok(())
+    }
+
+    /// Tells the members of this node's own map, and those that it leaves out of the `old` one.
+    fn spread(&self, outbox: &mut Outbox, old: Option<&Map>, opened: &Arc<Opened>) {
+        let map = &opened.map;
+        let left_out = old.iter().flat_map(|old| &old.members).filter(|it| map.index_of(it.id).is_none());
+        let difference = old.filter(|old| old.is_large()).and_then(|old| Difference::between(old, opened));
+        let proposal = self.proposal.as_ref().filter(|_| difference.is_some());
+        let (abreast, others): (Vec<_>, Vec<_>) = map
+            .members
+            .iter()
+            .chain(left_out)
+            .partition(|it| proposal.is_some_and(|proposal| proposal.has_tail(it.id)));
+        if let Some(difference) = difference {
+            tell(
+                outbox,
+                &Request::OpenNext(Box::new(difference)),
+                abreast.iter().map(|member| member.address),
+            );
+        }
+        announce(outbox, opened, others.iter().map(|member| member.address));
     }
 
     /// Acts on a map that the store has recorded.

@@ -55,6 +55,12 @@ impl Reconfiguration {
         {
             takeover::object(shared, &view, chosen, &mut self.store);
         }
+        // Such a map needs the proof (C11), which the members can give more easily before they are sealed.
+        if reason.is_some()
+            && choice.as_ref().is_ok_and(|chosen| map.have_every_shard(|it| !chosen[it.index()]))
+        {
+            self.continuity.insist(now);
+        }
         let cannot_wait = (reason.is_some() || shared.vouchers.are_awaited())
             && self.continuity.is_broken()
             && view.misses_those_who_may_have_gone_on()
@@ -193,7 +199,9 @@ impl Reconfiguration {
                 tracing::warn!(%epoch, "giving the proposal up");
                 self.end_proposal();
             }
-            Stage::Drawn(opened) if !is_salvage && !self.continuity.admit(&detector.map, &opened.map) => {
+            Stage::Drawn(opened)
+                if !is_salvage && !self.continuity.admit(shared.now, &detector.map, &opened.map) =>
+            {
                 self.is_proposing = awaits_store && !self.continuity.is_broken();
                 if !self.continuity.is_broken() && !std::mem::replace(&mut self.continuity.is_check_due, true)
                 {
@@ -229,6 +237,9 @@ impl Reconfiguration {
 
     /// C11: whether the last response shows that no map has followed this node's, if it has none.
     pub(super) fn may_vouch(&mut self, shared: &Shared) -> bool {
+        if shared.vouchers.are_awaited() {
+            self.continuity.insist(shared.now);
+        }
         let is_proven = self.continuity.is_proven();
         self.continuity.is_check_due |= !is_proven && shared.vouchers.are_awaited();
         is_proven
@@ -258,7 +269,8 @@ impl Reconfiguration {
             detector.rest(shared.clock.now);
         }
         let view = View::new(shared.clock.now, detector, replica.floor);
-        if can_coordinate(view.map(), shared.me.id, replica) && self.custody.can_end_doubt(shared.now, &view)
+        if can_coordinate(view.map(), shared.me.id, replica)
+            && self.custody.can_end_doubt(shared.now, &view, self.continuity.refutes_doubt())
         {
             let (machines, trusted) =
                 (view.map().machines_of(view.map().active()), known.trusted(shared.random.u32(..)));

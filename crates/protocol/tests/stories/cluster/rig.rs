@@ -88,7 +88,7 @@ pub struct Host {
     store_asked_at: Time,
     wants_store_check: bool,
     /// The store's restarts at its last check.
-    checked_restarts: Option<u32>,
+    pub checked_restarts: Option<u32>,
 }
 
 pub struct Rig {
