@@ -45,6 +45,13 @@ impl<T: AsFd> IdleSockets<T> {
         self.remove(number)
     }
 
+    /// Removes the one with the lowest number that is not `spared`, but looks only at the lower half. Failing that, the first goes.
+    pub fn remove_early_one(&mut self, is_spared: impl Fn(&T) -> bool) -> Option<T> {
+        let chosen = self.owners.iter().take(self.count() / 2).find(|(_, owner)| !is_spared(owner));
+        let (&number, _) = chosen.or(self.owners.first_key_value())?;
+        self.remove(number)
+    }
+
     /// It is readable while any of the sockets is.
     pub fn interest(&self) -> PollFd<'_> {
         PollFd::new(&self.epoll, PollFlags::IN)

@@ -115,6 +115,6 @@ impl CallPacer {
     }
 }
 
-fn since_boot() -> Duration {
+pub(crate) fn since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }

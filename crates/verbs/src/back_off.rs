@@ -99,10 +99,22 @@ impl BackOff {
     /// For work that takes one client many tries: says whether `holder` is among the few who do it for all, for the
     /// next `lease`. One who asks again within that time keeps its seat.
     pub fn take_seat(&self, subject: impl Hash, holder: u16, lease: Duration, now: Duration) -> bool {
+        self.take_one_of(SEATS, subject, holder, lease, now)
+    }
+
+    /// The same, where there are only so many `seats`.
+    pub fn take_one_of(
+        &self,
+        seats: u64,
+        subject: impl Hash,
+        holder: u16,
+        lease: Duration,
+        now: Duration,
+    ) -> bool {
         let (hash, now) = (self.scope.hash_one(subject), self.origin + now);
         let take_any = |may_take: &dyn Fn(Option<Entry>) -> bool| {
             let taken = Entry { owner: holder, tries_in_vain: 0, until: now + lease };
-            (0..SEATS)
+            (0..seats)
                 .any(|seat| self.change(hash.wrapping_add(seat), now, |it| may_take(it).then_some(taken)))
         };
         take_any(&|seat| seat.is_some_and(|it| it.owner == holder))

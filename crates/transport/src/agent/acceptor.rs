@@ -30,6 +30,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_AFTER: Duration = Duration::from_millis(10);
 /// When the kernel starts to ask whether an idle link's machine still exists.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
+const TOO_MANY: &str = "too many connections are shaking hands";
 
 pub struct Acceptor {
     listener: TcpListener,
@@ -156,9 +157,14 @@ impl Acceptor {
     }
 
     fn take_in(&mut self, newcomer: Unauthenticated) {
-        let is_full = self.unauthenticated.count() == self.reserve.unauthenticated_max;
-        if let Some(oldest) = self.unauthenticated.remove_first_if(|_| is_full) {
-            self.deny(oldest, &Fault::Broken("too many connections are shaking hands".into()));
+        // A failover needs the nodes' links. But anybody can claim to be a node, so that spares only half of all.
+        let is_from_node = |it: &Unauthenticated| it.replies.is_some() && it.hello.is_from_node();
+        if self.unauthenticated.count() == self.reserve.unauthenticated_max
+            && let Some(early) = self.unauthenticated.remove_early_one(is_from_node)
+        {
+            let whose = if is_from_node(&early) { "a node's link" } else { "a link" };
+            self.denials.log(whose, &Fault::Busy(TOO_MANY.into()));
+            self.deny(early, &Fault::Broken(TOO_MANY.into()));
         }
         self.taken_in += 1;
         self.unauthenticated.insert(self.taken_in, newcomer);
@@ -200,7 +206,13 @@ impl Acceptor {
         let machine = unauthenticated.machine.unwrap_or(Ipv4Addr::LOCALHOST.into());
         self.denials.log(format_args!("a link from {machine}"), fault);
         if unauthenticated.replies.is_some() {
-            return unauthenticated.connection.send_closing(fault);
+            // A caller begins TLS as soon as it has the challenge, and would take anything in the clear for damage.
+            let Unauthenticated { mut connection, machine, hello, .. } = unauthenticated;
+            if machine.is_none() || !hello.needs_tls(&self.shared.options.secret) || connection.tls.is_some()
+            {
+                connection.send_closing(fault);
+            }
+            return;
         }
         let (status, text) = frame::encode_fault(fault);
         unauthenticated

@@ -5,6 +5,7 @@
 //! then on only passes bytes both ways. The node shakes hands with that agent as on any link, TLS included. So to both
 //! of them the ferry is a stretch of network, and when it ends, a link has broken.
 
+mod budget;
 mod offers;
 
 pub(crate) use offers::{DESTINATION_WORDS, Manifest, Offers, encode_destination};
@@ -16,7 +17,7 @@ use crate::paths::timing::{SILENCE_LIMIT, WATCH_INTERVAL};
 use crate::socket::{read_some, unless_blocked};
 use crate::waker::{Readiness, lock, wait_for};
 use crate::{Secret, frame};
-use offers::OFFER_LIFETIME;
+use budget::{Budget, lifetime, renewal};
 use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt;
 use std::collections::BTreeMap;
@@ -26,8 +27,6 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
-/// Each agent is tried again after this time, and each offer is renewed.
-const RENEW_AFTER: Duration = Duration::from_secs(1);
 /// An offer is renewed after this time, if those that the ferry reaches have changed.
 const CORRECT_AFTER: Duration = Duration::from_millis(100);
 /// The first link lets a map open, under which the nodes may need others. So offers outlast the wish for so long.
@@ -77,21 +76,31 @@ fn run(secret: &Secret, wish: &Weak<Mutex<Option<Wish>>>) {
     let (mut berths, mut crossings) = (BTreeMap::<SocketAddr, Berth>::new(), Vec::<Crossing>::new());
     let mut soundings = BTreeMap::<SocketAddr, Sounding>::new();
     let (mut reached, mut manifest) = (Vec::new(), Manifest::encode(std::iter::empty()));
+    let mut budget = Budget::new(secret);
     while let Some(agents) = wanted(wish, crossings.iter().any(|crossing| crossing.has_arrived)) {
-        soundings.retain(|agent, _| agents.contains(agent));
-        for &agent in &agents {
-            soundings.entry(agent).or_default().call_if_due(agent, secret);
+        let served = if budget.take_seat(&agents) { &agents[..] } else { &[] };
+        soundings.retain(|agent, _| served.contains(agent));
+        for &agent in served {
+            let sounding = soundings.entry(agent).or_default();
+            if sounding.called.is_none_or(|it| it.elapsed() >= renewal(served.len())) && budget.take_call() {
+                sounding.call(agent, secret);
+            }
         }
+        let is_reached = |it: &Sounding| it.echoed.is_some_and(|it| it.elapsed() < lifetime(served.len()));
         let latest =
-            Vec::from_iter(soundings.iter().filter(|(_, it)| it.is_reached()).map(|(&agent, _)| agent));
+            Vec::from_iter(soundings.iter().filter(|(_, it)| is_reached(it)).map(|(&agent, _)| agent));
         if latest != reached {
             manifest = Manifest::encode(latest.iter().copied());
             reached = latest;
             berths.values_mut().for_each(|berth| berth.due = berth.due.min(Instant::now() + CORRECT_AFTER));
         }
         berths.retain(|agent, _| reached.contains(agent));
-        for &agent in &reached {
-            berths.entry(agent).or_insert_with(Berth::new).call_if_due(agent, &offers_secret);
+        reached.iter().for_each(|&agent| _ = berths.entry(agent).or_insert_with(Berth::new));
+        // The longest due go first, so that none starves.
+        let mut due = Vec::from_iter(berths.iter_mut().filter(|(_, berth)| berth.is_due()));
+        due.sort_by_key(|(_, berth)| berth.due);
+        for (&agent, berth) in due.into_iter().take_while(|_| budget.take_call()) {
+            berth.call(agent, &offers_secret, renewal(reached.len()));
         }
         let interests = crossings.iter().flat_map(Crossing::interests);
         let interests = interests.chain(soundings.values().flat_map(Sounding::interests));
@@ -127,17 +136,11 @@ struct Sounding {
 }
 
 impl Sounding {
-    fn is_reached(&self) -> bool {
-        self.echoed.is_some_and(|echoed| echoed.elapsed() < OFFER_LIFETIME)
-    }
-
-    fn call_if_due(&mut self, agent: SocketAddr, secret: &Secret) {
-        if self.called.is_none_or(|called| called.elapsed() >= RENEW_AFTER) {
-            let now = *self.called.insert(Instant::now());
-            if let Ok(mut link) = Link::open(agent, secret, Purpose::Serve) {
-                link.begin_trial();
-                self.links.push((link, now));
-            }
+    fn call(&mut self, agent: SocketAddr, secret: &Secret) {
+        let now = *self.called.insert(Instant::now());
+        if let Ok(mut link) = Link::open(agent, secret, Purpose::Serve) {
+            link.begin_trial();
+            self.links.push((link, now));
         }
     }
 
@@ -175,12 +178,14 @@ impl Berth {
         Berth { stage: Stage::Resting, due: Instant::now() }
     }
 
-    fn call_if_due(&mut self, agent: SocketAddr, secret: &Secret) {
+    fn is_due(&self) -> bool {
+        Instant::now() >= self.due
+            && !matches!(self.stage, Stage::Calling(_, began) if began.elapsed() < SILENCE_LIMIT)
+    }
+
+    fn call(&mut self, agent: SocketAddr, secret: &Secret, renewal: Duration) {
         let now = Instant::now();
-        if now < self.due || matches!(self.stage, Stage::Calling(_, began) if now < began + SILENCE_LIMIT) {
-            return;
-        }
-        self.due = now + RENEW_AFTER;
+        self.due = now + renewal;
         self.stage = Link::open(agent, secret, Purpose::Ferry).map_or(Stage::Resting, |mut link| {
             link.send();
             Stage::Calling(Box::new(link), now)
@@ -208,7 +213,7 @@ impl Berth {
                 let (mut stream, now) = (link.into_stream(), Instant::now());
                 // A new socket has room for the longest.
                 stream.write_all(manifest.as_bytes()).ok()?;
-                self.due = now + RENEW_AFTER;
+                self.due = now + renewal(manifest.len() - 1);
                 self.stage = Stage::Offered(stream, Vec::new());
             }
             Stage::Offered(stream, mut text) => {
@@ -352,7 +357,7 @@ mod tests {
             let ([near, far], ferry) = ([(); 2].map(|()| start(&secret)), Ferry::new(secret.clone()));
             let (lossy, lossy_address) = start_behind_small_packets(&secret, direction);
             let (began, mut has_offered) = (Instant::now(), false);
-            while !has_offered || began.elapsed() < RENEW_AFTER {
+            while !has_offered || began.elapsed() < budget::RENEW_AFTER {
                 assert!(began.elapsed() < Duration::from_secs(60), "no offer is made");
                 ferry.offer(&[near.address(), far.address(), lossy_address]);
                 assert!(near.offers().take(lossy_address).is_none());
@@ -361,6 +366,24 @@ mod tests {
                 std::thread::sleep(Duration::from_millis(10));
             }
         }
+    }
+
+    #[test]
+    fn the_calls_of_a_machines_ferries_grow_neither_with_their_number_nor_with_the_agents() {
+        let secret = Secret::generate();
+        let silent = [(); 200].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let agents = silent.each_ref().map(|it| it.local_addr().unwrap());
+        let (ferries, began, mut calls) = ([(); 8].map(|()| Ferry::new(secret.clone())), Instant::now(), 0);
+        silent.iter().for_each(|it| it.set_nonblocking(true).unwrap());
+        while calls < agents.len() {
+            assert!(began.elapsed() < Duration::from_secs(60), "only {calls} calls are made");
+            ferries.iter().for_each(|ferry| ferry.offer(&agents));
+            std::thread::sleep(Duration::from_millis(100));
+            calls += silent.iter().map(|it| it.incoming().map_while(Result::ok).count()).sum::<usize>();
+        }
+        // One that begins just when the first is held up has savings of its own.
+        let most = 2 * 64 + 50 * (began.elapsed().as_secs() as usize + 1);
+        assert!(calls <= most, "{calls} calls in {:?}", began.elapsed());
     }
 
     /// An offer has no TLS, so what it is told may come from anybody.

@@ -1,21 +1,20 @@
 //! The offers that an agent has been made, and the *manifest* with which each says whom its ferry reaches.
 //!
-//! Every client that waits makes offers, and most share the dead links of a node. So an agent keeps and takes offers by
+//! Every machine that waits makes offers, and most share the dead links of a node. So an agent keeps and takes offers by
 //! where they lead, or those would crowd out the one that can help.
 
+use super::budget::lifetime;
 use crate::frame;
 use crate::socket::read_some;
 use crate::waker::lock;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use zerocopy::IntoBytes;
 
 /// The address that a node seeks is sent as text, padded to this length.
 pub const DESTINATION_WORDS: usize = 10;
-/// A ferry renews its offers well within this time, unless it has been paused.
-pub const OFFER_LIFETIME: Duration = Duration::from_secs(2);
 const OFFERS_MAX: usize = 8;
 /// As many as a map has members.
 const NAMES_MAX: usize = 1024;
@@ -70,7 +69,7 @@ struct Offer {
 
 impl Offer {
     fn stands(&self) -> bool {
-        self.made.elapsed() < OFFER_LIFETIME
+        self.made.elapsed() < lifetime(self.manifest.names().len())
             && self.stream.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     }
 }
@@ -120,6 +119,7 @@ mod tests {
     use super::*;
     use std::io::Read;
     use std::net::TcpListener;
+    use std::time::Duration;
 
     #[test]
     fn offers_that_lead_elsewhere_neither_push_out_the_one_that_helps_nor_are_tried_before_it() {

@@ -214,6 +214,11 @@ impl Link {
             }
             _ => return Err(Fault::Denied("what listens there is not a farline agent".into())),
         };
+        // A knock too may yet be sent the reason for a refusal.
+        if reply == Reply::Proof || handshake.is_knock {
+            let [outbound, inbound] = handshake.hello.first_places();
+            self.connection.count_from(outbound, inbound);
+        }
         if reply == Reply::Withdrawal {
             // It only keeps the agent from counting a denial.
             let _ = (&self.connection.socket).write(proof.as_bytes());
@@ -223,8 +228,6 @@ impl Link {
                 self.call_again()
             };
         }
-        let [outbound, inbound] = handshake.hello.first_places();
-        self.connection.count_from(outbound, inbound);
         if !secret.uses_tls {
             self.connection.outbound.replace_preamble(&proof);
         } else if self.connection.inbound.waiting_bytes() > 0 {

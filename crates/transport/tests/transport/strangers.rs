@@ -136,3 +136,36 @@ fn a_reply_that_dribbles_holds_a_call_no_longer_than_silence_does() {
     assert_fault(&client.outcome(), "silent");
     assert!(bytes < 100, "it took {bytes} bytes, at 20 a second");
 }
+
+/// The hello of a node or a client under TLS, and the means to send it to `agent` and take its challenge.
+fn caller(is_node: bool, agent: SocketAddr) -> impl Fn() -> TcpStream {
+    let secret = secret().with_tls(true);
+    let (_, _, hello) = call(&listener(), if is_node { secret.for_node() } else { secret });
+    move || {
+        let mut link = TcpStream::connect(agent).unwrap();
+        link.write_all(&hello).unwrap();
+        take::<CHALLENGE_BYTES>(&link).unwrap();
+        link
+    }
+}
+
+#[test]
+fn a_full_agent_turns_a_client_away_before_a_node_and_says_nothing_in_the_clear_after_its_challenge() {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let files = rustix::process::Rlimit { current: files.maximum, ..files };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, files).unwrap();
+    let agent = node(listener(), secret().with_tls(true));
+    let [as_node, as_client] = [true, false].map(|is_node| caller(is_node, agent.address()));
+    let (nodes, mut clients, mut crowd) = (as_node(), as_client(), Vec::new());
+    while agent.agent.counters().links_denied == 0 {
+        crowd.push(as_client());
+    }
+    assert_eq!(clients.read(&mut [0]).unwrap(), 0, "it would pass for a damaged record");
+    nodes.set_nonblocking(true).unwrap();
+    assert_eq!(nodes.peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+
+    // Those who only claim to be nodes cannot keep a client out.
+    crowd.extend(Vec::from_iter((0..crowd.len()).map(|_| as_node())));
+    let endpoint = Endpoint::new(secret().with_tls(true));
+    Client { endpoint, ..Client::new(agent.address()) }.flush().unwrap();
+}

@@ -1,0 +1,24 @@
+# Bug 461, partly open: waiting clients flooded the agents, and refusals passed for damage
+
+Found in runs on 64 machines, and traced by a tester on one.
+
+**How it showed.** While a rack was cut off, each machine opened 1,600 connections a second, and service came back over 5 s after the rack did. The nodes logged thousands of damaged records.
+
+**Cause.** Every waiting client's ferry called every agent twice a second. Agents then had too many handshakes, dropped the nodes' with the clients', and said so in the clear to callers that had begun TLS.
+
+**Fix.** One client of a machine makes offers, with at most 50 calls a second. Among over 20 agents it calls each more seldom, and its offers last longer to match.
+A full agent turns a client away before a node, logs why, and sends nothing in the clear after its challenge. The claim to be a node is not yet proved then, so it spares only half of the places.
+
+| 24 machines with 4 clients each, on six full cores | Soundings and other links | Offers | All connections | The last client went on after |
+|---|--:|--:|--:|--:|
+| Before, in three runs | 44 to 64 | 30 to 52 | 160 to 190 | 3.9 to 6.4 s |
+| After, in one | 14 | 17 | 125 | 2.5 s |
+
+The counts are for one machine and second. On 36 machines the cores were so full that few soundings ended, and the runs showed no clear gain: 97 to 113 before, and 105 after.
+
+**Test.** `the_calls_of_a_machines_ferries_grow_neither_with_their_number_nor_with_the_agents`, and `a_full_agent_turns_a_client_away_before_a_node_and_says_nothing_in_the_clear_after_its_challenge`.
+A knock now counts its frames, so that a refusal without TLS is no damage either. That has no test.
+
+**Cost.** By the budget, a ferry's first offers take about 1.3 s on 64 machines, and 9 s on 256. A client takes over from another on its machine up to 0.4 s later.
+
+**What is left.** Calls to members that do not answer are paced for each member, directly and over bridges. They are most of the 125, and grow with the rack.
