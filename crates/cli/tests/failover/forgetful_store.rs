@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use farline_protocol::map::{Configuration, Predecessor};
+use farline_protocol::model::ids::Epoch;
 use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -120,6 +121,17 @@ fn read_note(path: &Path) -> Option<(String, Predecessor)> {
     Some((first.into(), serde_json::from_str(last).ok()?))
 }
 
+/// While a node writes a note, its stamp has outgrown the last.
+fn stop_between_notes(pid: u32, note: &Path, stamp: &Path) {
+    wait_until("it is writing no note", || {
+        signal(pid, Signal::CONT);
+        std::thread::sleep(std::time::Duration::from_millis(1));
+        stop(pid);
+        let imprint = format!("\n{} ", fs::metadata(stamp).unwrap().len());
+        read_note(note).unwrap().0.contains(&imprint)
+    });
+}
+
 fn health(address: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
     stream.write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
@@ -191,32 +203,34 @@ fn a_lone_member_waits_for_the_others_after_etcd_has_been_restored_to_its_very_m
 
 #[test]
 fn a_restarted_member_ends_the_doubt_only_with_the_very_note_that_it_wrote_last() {
-    let mishaps: [fn(&Path, &Path); 4] = [
-        |note, stamp| [note, stamp].into_iter().for_each(|path| fs::remove_file(path).unwrap()),
-        |_, stamp| {
+    let mishaps: [fn(&Path, &Path, Epoch); 4] = [
+        |note, stamp, _| [note, stamp].into_iter().for_each(|path| fs::remove_file(path).unwrap()),
+        |_, stamp, _| {
             let copy = stamp.with_extension("copy");
             succeed(Command::new("cp").arg("-a").args([stamp, &copy]));
             fs::rename(copy, stamp).unwrap();
         },
-        |note, _| {
+        |note, _, stored| {
             let (text, word) = read_note(note).unwrap();
-            let later = Predecessor { map: (word.map.0, word.map.1.next()), ..word };
+            let later = Predecessor { map: (word.map.0, stored.next()), ..word };
             fs::write(note, format!("{text}\n{}\n", serde_json::json!(later))).unwrap();
         },
-        |_, _| {},
+        |_, _, _| {},
     ];
     for (number, mishap) in mishaps.into_iter().enumerate() {
         let mut lab = Lab::start(3);
         let address = lab.give_a_fixed_port(2);
         lab.etcd.silence();
-        stop(lab.nodes[2].id());
-        mishap(&lab.beside_secret("map", address), &lab.beside_secret("stamp", address));
+        let [note, stamp] = ["map", "stamp"].map(|kind| lab.beside_secret(kind, address));
+        stop_between_notes(lab.nodes[2].id(), &note, &stamp);
         lab.etcd.restart();
         let trouble = |lab: &Lab| json(&mut lab.farline("repair"))["store_trouble"].clone();
         wait_until("etcd is back, and has the map in doubt", || {
             String::from_utf8_lossy(&lab.farline("repair --json").output().unwrap().stdout)
                 .contains("--confirm-ended")
         });
+        // A member may have stepped aside just before, under a map that the note does not name yet.
+        mishap(&note, &stamp, map(&lab.name).epoch);
         // That waits long for the stopped node, so once is enough.
         if number == 0 {
             lab.await_trouble("farline repair --confirm-ended");
