@@ -228,7 +228,7 @@ pub extern "C" fn farline_drop_table(
     client: Option<&FarlineClient>,
     table: Option<&FarlineTable>,
 ) -> FarlineError {
-    guard(|| farline_keyed::drop_table(&mut *enter(client)?, &given("table", table)?.table))
+    guard(|| enter(client)?.drop_table(&given("table", table)?.table))
 }
 
 /// Frees a handle and its fields. The table stays.

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use farline::{Error, Export, Fields, Options, Schema, Type};
+use farline_keyed::KeyedTable;
 use farline_workers::output::Destination;
 use farline_workers::{interruption, println};
 
@@ -31,7 +32,7 @@ pub struct Arguments {
     ids: Option<Range<u64>>,
     // It gets out what a salvage has left. It is off because a file with rows missing could pass for the whole
     // table. Give it after a salvage that lost records. It has no gain to measure (journal/salvage.md).
-    /// Leave out the records that `farline salvage` has given up, and begin each row with its record's id
+    /// Leave out the records that `farline salvage` has given up, and begin each row with its record's id or key
     #[arg(long)]
     surviving: bool,
 }
@@ -40,11 +41,15 @@ pub fn run(Arguments { target, fields, ids, surviving }: Arguments) -> Result<()
     let (format, TableFile { cluster, table, file, .. }) = (target.format()?, target);
     let export = |options: Options, output: File| {
         let mut client = cluster.connect_with(options)?;
-        let (records, keyed) = keyed::open(&mut client, &table)?;
+        let open = if surviving { keyed::open_remains } else { keyed::open };
+        let (records, keyed) = open(&mut client, &table)?;
         let fields = fields.of(&records)?;
         if let Some(table) = keyed {
-            ensure!(ids.is_none() && !surviving, "a keyed table is exported whole, by key");
-            return keyed::export(&mut client, &table, &fields, format, output);
+            ensure!(ids.is_none(), "a keyed table is exported whole, by key");
+            let begin =
+                if surviving { KeyedTable::begin_export_of_survivors } else { KeyedTable::begin_export };
+            let export = begin(&table, &mut client)?;
+            return keyed::export(&mut client, &table, export, &fields, format, output);
         }
         write(client.begin_export(&fields, ids)?, &fields, surviving, format, output)
     };

@@ -5,9 +5,10 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
+use farline::rpc::Rpc;
 use farline::{Client, Error, Fields, Schema, Table, Type, Untyped};
-use farline_keyed::{Inserted, Key, KeyedTable, Packed};
+use farline_keyed::{Export, Inserted, Key, KeyedTable, Makeup, Packed, Piece};
 use farline_workers::println;
 
 use crate::files::{Column, Format, Ids, Wanted};
@@ -16,9 +17,30 @@ use crate::{load, progress};
 
 /// The table that has the records of `name`, and the keyed table if it is one.
 pub fn open(client: &mut Client, name: &str) -> Result<(Table, Option<KeyedTable>)> {
+    open_with(client, name, KeyedTable::open)
+}
+
+/// The same, even if a salvage has damaged it.
+pub fn open_remains(client: &mut Client, name: &str) -> Result<(Table, Option<KeyedTable>)> {
+    open_with(client, name, KeyedTable::open_remains)
+}
+
+fn open_with(
+    client: &mut Client,
+    name: &str,
+    open: fn(&mut Client, &str) -> farline::Result<KeyedTable>,
+) -> Result<(Table, Option<KeyedTable>)> {
     let table = client.open_table(name)?;
-    let keyed = KeyedTable::is_head(&table).then(|| KeyedTable::open(client, name)).transpose()?;
+    let keyed = KeyedTable::is_head(&table).then(|| open(client, name)).transpose()?;
     Ok((keyed.as_ref().map_or(table, |keyed| keyed.records().clone()), keyed))
+}
+
+/// For a command that changes the table `name`, once the client has opened that. A part may pass for a table of its own.
+pub fn refuse_part(client: &Client, name: &str) -> Result<()> {
+    match Makeup::of(client.description().tables.iter().map(|entry| &**entry), name) {
+        Some((whole, piece)) if piece != Piece::Head => bail!(whole.refusal(piece)),
+        _ => Ok(()),
+    }
 }
 
 /// The id of each of the keys on a command line, all of which must be present.
@@ -74,11 +96,12 @@ impl Rows {
 pub fn export(
     client: &mut Client,
     table: &KeyedTable,
+    export: Export,
     fields: &Fields,
     format: Format,
     file: File,
 ) -> Result<u64> {
-    let (layout, export) = (Rows::new(table, None, fields.schema()), table.begin_export(client)?);
+    let layout = Rows::new(table, None, fields.schema());
     let (count, row_bytes) = (export.key_count(), layout.schema.record_bytes());
     let (mut writer, bar) = (
         format.writer(file, &layout.schema, count, has_names(table))?,
@@ -113,15 +136,13 @@ pub fn load(
     names: &FieldNames,
     interrupted: &AtomicBool,
 ) -> Result<()> {
-    let (fields, whole) = (names.of(table.records())?, table.records().schema());
-    let layout = Rows::new(table, key_column.clone(), fields.schema());
-    let all = Rows::new(table, key_column, whole).schema;
-    all.check().map_err(|reason| anyhow!("the column of keys cannot be read beside the fields: {reason}"))?;
+    let (fields, is_named) = (names.of(table.records())?, key_column.is_some());
+    let layout = Rows::new(table, key_column, fields.schema());
     let wanted = Wanted {
-        table: all,
+        table: table.records().schema().clone(),
         chosen: layout.schema.clone(),
         is_a_choice: names.are_given(),
-        ids: Ids::From(0),
+        ids: Ids::Keys { is_named },
         has_names: has_names(table),
     };
     let (mut keys, mut rows) = (Vec::new(), Vec::new());
@@ -152,6 +173,8 @@ pub fn load(
 }
 
 /// Gives each key its row of `fields`, and returns how many keys are new. The other fields of those are zeros.
+///
+/// A pause counts from where the client [counts its calls from](Client::count_calls_from), or else from now.
 pub fn put(
     client: &mut Client,
     table: &KeyedTable,
@@ -159,6 +182,9 @@ pub fn put(
     fields: &Fields,
     rows: &[u8],
 ) -> farline::Result<usize> {
+    let work = client.take_on();
+    // As in any load, each update has its own 2 s.
+    client.count_calls_from(None);
     let (rows, record_bytes) = (rows.chunks(fields.row_bytes()), table.records().record_bytes());
     let mut records = vec![0; rows.len() * record_bytes];
     for Column { name, range, .. } in Column::all(fields.schema()) {
@@ -167,10 +193,10 @@ pub fn put(
             record[in_record.clone()].copy_from_slice(&row[range.clone()]);
         }
     }
-    let Inserted { ids, is_new } = table.insert(client, &Packed(keys), Some(&records))?;
+    let Inserted { ids, is_new } =
+        table.insert_as_part(client, Some(work.handover()), &Packed(keys), Some(&records))?;
     let new = is_new.iter().filter(|&&is_new| is_new).count();
     let old = ids.iter().copied().zip(rows).zip(&is_new).filter(|(_, is_new)| !**is_new).map(|(row, _)| row);
-    let work = client.take_on();
     let loaded = client.load_fields(work.handover(), fields, old);
     loaded.map(|()| new).map_err(|error| if new > 0 { error.into_partial() } else { error })
 }

@@ -40,7 +40,7 @@ pub struct Arguments {
     /// The same, for the column of ids that a salvage and `export --surviving` write
     #[arg(long, conflicts_with_all = ["first_id", "id_column"])]
     by_id: bool,
-    /// For a keyed table: the column that has the keys [default: key]
+    /// For a keyed table: the column that has the keys, or '' for an untitled index [default: key]
     #[arg(long, value_name = "NAME", conflicts_with_all = ["first_id", "id_column", "by_id"])]
     key_column: Option<String>,
     #[command(flatten)]
@@ -61,8 +61,10 @@ pub fn run(Arguments { source, first_id, id_column, by_id, key_column, fields }:
             first_id.is_none() && id_column.is_none() && !by_id,
             "a keyed table is loaded by key; see --key-column"
         );
+        clients[0].count_calls_from(Some(work.handover()));
         return keyed::load(&mut clients[0], &table, (format, &file), key_column, &fields, &interrupted);
     }
+    keyed::refuse_part(&clients[0], table.name())?;
     ensure!(key_column.is_none(), "table {:?} is not a keyed table; see --id-column", table.name());
     // A client that connected after the check could not find a hidden pause in it.
     for _ in 1..loaders::useful(&table) {

@@ -98,7 +98,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     for table in restored.tables.iter().filter(|it| farline_admin::is_damaged_copy(it)) {
         eprintln!(
             "farline: table {table:?} is what a salvage had left, with zeros for the lost records; \
-             `farline restore --table` with its former name and an earlier --checkpoint brings it back whole"
+             `farline restore --table` with its former name and an earlier --checkpoint brings it back whole, \
+             but a keyed table needs all of that checkpoint"
         );
     }
     reporting.print(&restored, |restored| {

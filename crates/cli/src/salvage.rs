@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use farline::{Client, Error};
 use farline_admin::{Admin, Fate, PerhapsOld, Shortfall, Status, StrandedShard, WAY_ON};
+use farline_keyed::{Makeup, Piece};
 use farline_workers::println;
 use serde::Serialize;
 
@@ -91,8 +92,15 @@ pub fn run(Arguments { reporting, give_up, confirm_ended, keep_in }: Arguments) 
 fn count_losses(cluster: &str, perhaps_old: Vec<PerhapsOld>) -> farline::Result<Salvaged> {
     let mut client = Client::connect(cluster)?;
     let Status { mut lost_records, .. } = client.status()?;
-    for table in client.tables()? {
-        lost_records.entry(table.name().to_owned()).or_insert(0);
+    let tables = client.tables()?;
+    for table in &tables {
+        let own = lost_records.entry(table.name().to_owned()).or_insert(0);
+        // A keyed table's records are not in the table that bears its name.
+        if let Some(records) = Makeup::of(&tables, table.name())
+            .and_then(|(whole, piece)| whole.get(Piece::Records).filter(|_| piece == Piece::Head))
+        {
+            *own = (client.lost_ids(records)?.count() as u64).max(*own);
+        }
     }
     let why_updates_wait = farline_admin::why_updates_wait(&mut client);
     Ok(Salvaged { lost_records, perhaps_old, takes_updates: why_updates_wait.is_none(), why_updates_wait })

@@ -4,8 +4,8 @@ use std::io::{BufWriter, Write};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use farline::{Client, FieldSpec, Schema, Table, Type};
-use farline_keyed::KeyedTable;
+use farline::{Client, Error, FieldSpec, Schema, Table, Type};
+use farline_keyed::{KeyedTable, Makeup, Piece};
 use farline_workers::println;
 use serde::Serializer;
 use serde_json::{Value, json};
@@ -99,8 +99,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let (object, text) = if let Some(key) = key {
                 let make = if or_open { KeyedTable::open_or_create } else { KeyedTable::create };
                 let table = make(&mut client, &name, key, &schema)?;
-                keyed_summary(&mut client, &table)?
+                // It may just have been created.
+                let count = if or_open { table.count(&mut client).map_err(Error::into_partial)? } else { 0 };
+                keyed_summary(&table, count)
             } else {
+                keyed::refuse_part(&client, &name)?;
                 let make = if or_open { Client::open_or_create } else { Client::create_table };
                 let table = make(&mut client, &name, &schema, records.expect("it or a key is required"))?;
                 (to_json(&table), summary(&table))
@@ -108,11 +111,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
             (object, if or_open { text } else { format!("created {text}") })
         }
         Action::Grow { name, records } => {
-            let table = client.open_table(&name).and_then(|table| client.grow_table(&table, records))?;
+            let table = open_for_change(&mut client, &name)?;
+            let table = client.grow_table(&table, records)?;
             (to_json(&table), summary(&table))
         }
         Action::Rename { name, new_name } => {
-            let table = client.open_table(&name).and_then(|table| client.rename_table(&table, &new_name))?;
+            let table = open_for_change(&mut client, &name)?;
+            let table = client.rename_table(&table, &new_name)?;
             (to_json(&table), format!("renamed {name} to {new_name}\n"))
         }
         Action::List => {
@@ -120,29 +125,49 @@ pub fn run(arguments: Arguments) -> Result<()> {
             if tables.is_empty() {
                 tables = client.whole_tables()?;
             }
-            (tables.iter().map(to_json).collect(), tables.iter().map(summary).collect())
+            let (objects, text): (Vec<_>, _) = tables.iter().map(|table| listed(&tables, table)).unzip();
+            (objects.into(), text)
         }
         Action::Describe { name } => {
-            let (table, keyed) = keyed::open(&mut client, &name)?;
+            let (table, keyed) = keyed::open_remains(&mut client, &name)?;
             let (object, text) = match keyed {
-                Some(keyed) => keyed_summary(&mut client, &keyed)?,
+                Some(keyed) => keyed_summary(&keyed, count_of(&mut client, &keyed)?),
                 None => (to_json(&table), summary(&table)),
             };
             (object, text + &field_lines(&table))
         }
         Action::Lost { name } => {
-            let table = client.open_table(&name)?;
-            return print_ids(client.lost_ids(&table)?, json);
+            return match keyed::open_remains(&mut client, &name)? {
+                (_, Some(keyed)) => print_ids(keyed.lost_ids(&mut client)?, json),
+                (table, None) => print_ids(client.lost_ids(&table)?, json),
+            };
         }
         Action::Drop { name } => {
-            let table = client.open_table(&name)?;
-            farline_keyed::drop_table(&mut client, &table)?;
+            let table = open_for_change(&mut client, &name)?;
+            client.drop_table(&table)?;
             (to_json(&table), format!("dropped {name}\n"))
         }
     };
     let output = if json { object.to_string() } else { text };
     output.lines().for_each(|line| println!("{line}"));
     Ok(())
+}
+
+fn open_for_change(client: &mut Client, name: &str) -> Result<Table> {
+    let table = client.open_table(name)?;
+    keyed::refuse_part(client, name).map(|()| table)
+}
+
+/// Of a damaged table, the keys that are left. Its fields must still be shown, since a new table needs them.
+fn count_of(client: &mut Client, table: &KeyedTable) -> Result<u64> {
+    let is_whole = table.lost_ids(client)?.next().is_none();
+    match KeyedTable::open(client, table.name()).and_then(|table| table.count(client)) {
+        Ok(count) if is_whole => Ok(count),
+        Ok(_) | Err(Error::Invalid(_) | Error::Lost { .. }) => {
+            Ok(table.begin_export_of_survivors(client)?.key_count())
+        }
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// There may be more than would fit in memory.
@@ -174,14 +199,20 @@ fn summary(table: &Table) -> String {
     format!("{}: {count} records of {bytes} bytes, {memory} for each of three copies\n", table.name())
 }
 
-fn keyed_summary(client: &mut Client, table: &KeyedTable) -> Result<(Value, String)> {
-    let (name, key, count) = (table.name(), table.key_type(), table.count(client)?);
+/// One of all the `tables`, with the keyed table that it belongs to.
+fn listed(tables: &[Table], table: &Table) -> (Value, String) {
+    let (mut object, text) = (to_json(table), summary(table));
+    let Some((whole, piece)) = Makeup::of(tables, table.name()) else { return (object, text) };
+    object["keyed_table"] = whole.name().into();
+    let role = if piece == Piece::Head { "the head" } else { "a part" };
+    (object, format!("{}, {role} of keyed table {:?}\n", text.trim_end(), whole.name()))
+}
+
+fn keyed_summary(table: &KeyedTable, count: u64) -> (Value, String) {
+    let (name, key, bytes) = (table.name(), table.key_type(), table.records().record_bytes());
     let mut object = to_json(table.records());
     (object["name"], object["key"], object["keys"]) = (name.into(), key.to_string().into(), count.into());
-    Ok((
-        object,
-        format!("{name}: {count} keys of {key}, with records of {} bytes\n", table.records().record_bytes()),
-    ))
+    (object, format!("{name}: {count} keys of {key}, with records of {bytes} bytes\n"))
 }
 
 fn field_lines(table: &Table) -> String {

@@ -60,6 +60,7 @@ pub fn run(
     let mut client = cluster.connect_for_change()?;
     let (table, mut update) = (client.open_table(&table)?, Update::new());
     let name = table.name();
+    crate::keyed::refuse_part(&client, name)?;
     anyhow::ensure!(
         !farline_keyed::KeyedTable::is_head(&table),
         "table {name:?} is a keyed table: change it with `farline load`"

@@ -1,9 +1,9 @@
 //! Work that a program has taken on before it submits the updates: a transaction, a load, or a call that waits for a
 //! shared client. A stop counts from the moment of that *handover*.
 
-use crate::Client;
 use crate::attendant::Attendant;
 use crate::stops::is_brief;
+use crate::{Client, Error, Result};
 use farline_protocol::Time;
 use farline_protocol::timing::{HARMLESS_PAUSE, READY_AGE_MAX};
 use std::sync::Arc;
@@ -119,6 +119,15 @@ impl Client {
         let mut work = InHand::under(self.connection.attendant());
         work.handover.at = self.call_began.unwrap_or(work.handover.at);
         work
+    }
+
+    /// For work whose steps are each taken on by themselves: fails if this process has been paused since the whole was.
+    #[doc(hidden)]
+    pub fn check_unpaused(&mut self, whole: Handover) -> Result<()> {
+        let now = self.connection.now();
+        let may_go_on =
+            self.connection.options.resend_after_pause || self.connection.driver_at(now).admits(whole);
+        if may_go_on { Ok(()) } else { Err(Error::Paused) }
     }
 
     /// For the bindings: the work of the following calls counts as handed over with `work`, which must outlast them.

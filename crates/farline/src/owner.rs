@@ -3,6 +3,8 @@
 //!
 //! The mark is the table's nonce, so it comes to be in one step with the table, and checkpoints keep it. One half is a
 //! number that the *owner* has chosen, and the other a hash of that and the name. A table that is renamed has no owner.
+//!
+//! A keyed table is a user's, and may be renamed, so it has [marks of its own](farline_protocol::model::keyed).
 
 use crate::{Client, Result, Schema, Table};
 use farline_protocol::model::table::TableSpec;
@@ -17,6 +19,24 @@ fn mark(owner: u32, name: &str) -> u64 {
 #[doc(hidden)]
 pub fn owner_of(table: &TableSpec) -> Option<u32> {
     Some((table.nonce >> 32) as u32).filter(|&owner| mark(owner, &table.name) == table.nonce)
+}
+
+/// Whether farline has made both tables for one owner, or for one run. A run's own table, `job-RUN/run`, has another owner
+/// than its group, `job-RUN-NONCE`.
+#[doc(hidden)]
+pub fn go_together(one: &TableSpec, other: &TableSpec) -> bool {
+    fn run_of(table: &TableSpec) -> Option<&str> {
+        let (front, rest) = table.name.strip_prefix("job-")?.split_once('/')?;
+        match front.split_once('-') {
+            Some((run, nonce)) => {
+                (nonce.len() == 16 && u64::from_str_radix(nonce, 16).is_ok()).then_some(run)
+            }
+            None => (rest == "run").then_some(front),
+        }
+    }
+    owner_of(one).zip(owner_of(other)).is_some_and(|(first, second)| {
+        first == second || run_of(one).is_some_and(|run| run_of(other) == Some(run))
+    })
 }
 
 impl Table {

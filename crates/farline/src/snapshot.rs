@@ -39,6 +39,15 @@ impl Client {
         client.keep(Pin::Table(table.shape().table))
     }
 
+    /// For keyed tables: the same for a few `tables` that were created together.
+    #[doc(hidden)]
+    pub fn pin_together(&mut self, tables: [&Table; 3]) -> Result<Snapshot> {
+        let mut client = self.in_one_call();
+        tables.iter().try_for_each(|table| client.known_table(table).map(drop))?;
+        let [one, two, three] = tables.map(|table| table.shape().table);
+        client.keep(Pin::run(one.min(two).min(three), one.max(two).max(three)))
+    }
+
     /// Reads records of any tables from the state of `snapshot`.
     pub fn read_at(
         &mut self,

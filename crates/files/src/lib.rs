@@ -8,6 +8,7 @@
 //! | `gzip`, `lines` | from a file's bytes to numbered lines |
 //! | `fields` | from a line to its fields |
 //! | `numbers` | the ways in which programs spell a number, and whether it is exactly an integer |
+//! | `missing` | the words for a name that is missing |
 //! | `npy`, `parquet`, `cell` | from a file with typed columns to its values |
 //! | `row_names` | the column that pandas and R put before the others, and the index in Parquet's metadata |
 
@@ -17,6 +18,7 @@ mod cell;
 mod fields;
 mod gzip;
 mod lines;
+mod missing;
 mod npy;
 mod numbers;
 mod order;
@@ -28,6 +30,7 @@ pub use cell::Cell;
 pub use fields::{BadQuote, Row, Separator, Splitter, split_through_quotes};
 pub use gzip::{is_gzip, is_named_so as is_named_as_gzip, unpacked};
 pub use lines::{LINE_BYTES_MAX, Line, Lines};
+pub use missing::{is_missing_word, is_spelt_null};
 pub use npy::{NPY_MAGIC, named_npy_fields, npy_cell, read_npy_header};
 pub use numbers::{
     DecimalMark, Inexact, MarkEvidence, exact_integer, is_number, may_mark_thousands, parse_word, value_of,

@@ -7,7 +7,7 @@ use crate::layout::{FIRST_DEPTH, ID_BITS, Parts};
 use crate::rounds::SHARING_MAX;
 use crate::{BATCH_KEYS, KeyedTable};
 use farline::Comparison::LessOrEqual;
-use farline::{Client, Error, Outcome, Result, Update};
+use farline::{Client, Error, Outcome, Result, Table, Update};
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
@@ -42,22 +42,22 @@ impl Hints {
 }
 
 impl KeyedTable {
-    /// Up to so many ids that are probably unused, in rising order. There are fewer only if one was found twice.
-    pub(crate) fn take_ids(&self, client: &mut Client, count: usize) -> Result<Vec<u64>> {
+    /// So many ids that are probably unused, in rising order, and room for buckets of this `depth`.
+    pub(crate) fn take_ids(&self, client: &mut Client, count: usize, depth: u32) -> Result<Vec<u64>> {
         let spare = self.hints.spare.try_lock().map(|mut spare| {
             let kept = spare.len().saturating_sub(count);
             spare.split_off(kept)
         });
         let mut ids = self.unused_among(client, spare.unwrap_or_default())?;
-        if ids.len() < count {
-            let lacking = (count - ids.len()) as u64;
-            let first = self.fetch_ids(client, lacking)?;
-            ids.extend(first..first + lacking);
-            ids.extend(self.unused_among(client, due_for_a_look(first..first + lacking).collect())?);
-        }
         ids.sort_unstable();
         ids.dedup();
-        self.put_back(ids.drain(count.min(ids.len())..));
+        let lacking = (count - ids.len()) as u64;
+        let fetched = self.fetch_ids(client, lacking, depth).inspect_err(|_| self.put_back(ids.drain(..)))?;
+        ids.extend(fetched.clone());
+        ids.extend(self.unused_among(client, due_for_a_look(fetched).collect())?);
+        ids.sort_unstable();
+        ids.dedup();
+        self.put_back(ids.drain(count..));
         Ok(ids)
     }
 
@@ -79,58 +79,63 @@ impl KeyedTable {
             .collect())
     }
 
-    /// The first of `count` new ids. The tables grow first, so a refusal to grow uses up none.
-    fn fetch_ids(&self, client: &mut Client, count: u64) -> Result<u64> {
+    /// So many new ids. The tables grow first, so a refusal to grow uses up none.
+    fn fetch_ids(&self, client: &mut Client, count: u64, depth: u32) -> Result<Range<u64>> {
+        if count == 0 {
+            return self.make_room(client, 0, depth).map(|()| 0..0);
+        }
         loop {
-            if let Some(last_start) = self.hints.ids.load(Relaxed).checked_sub(count) {
+            if self.has_room(count, depth) {
                 let mut update = Update::new();
-                update.require(0, self.parts.next_id, LessOrEqual, last_start);
+                update.require(0, self.parts.next_id, LessOrEqual, self.hints.ids.load(Relaxed) - count);
                 let first = update.fetch_add(0, self.parts.next_id, count);
                 // Ids that are set aside are no change that a caller can see.
                 if client.update(update).map_err(Error::harmless)? == Outcome::Committed {
-                    return Ok(first.get().expect("the update has committed"));
+                    let first: u64 = first.get().expect("the update has committed");
+                    return Ok(first..first + count);
                 }
             }
             let next = client.read(&self.parts.head, &[0])?.get(0, self.parts.next_id);
-            self.make_room_for_ids(client, next + count)?;
+            self.make_room(client, next + count, depth)?;
         }
     }
 
-    pub(crate) fn has_room_for_ids(&self, count: u64) -> bool {
-        count <= self.hints.ids.load(Relaxed)
+    pub(crate) fn has_room(&self, ids: u64, depth: u32) -> bool {
+        ids <= self.hints.ids.load(Relaxed) && 1 << depth <= self.hints.buckets.load(Relaxed)
     }
 
-    /// It grows by a half more than is needed, or by as much of that as fits.
-    pub(crate) fn make_room_for_ids(&self, client: &mut Client, count: u64) -> Result<()> {
-        if count >= 1 << ID_BITS {
+    /// Grows the three parts in one step, so that a refusal takes no memory. If ids are lacking, they get a half more than
+    /// is needed, or as much of that as fits.
+    pub(crate) fn make_room(&self, client: &mut Client, ids: u64, depth: u32) -> Result<()> {
+        if ids >= 1 << ID_BITS {
             return Err(Error::TooLarge(format!("keyed table {:?} has used up its ids", self.name())));
         }
-        let (mut slack, mut reached) = (count / 2, u64::MAX);
-        for table in [&self.parts.keys, &self.parts.records] {
-            let mut table = client.reopen_table(table)?;
-            while table.record_count() < count {
-                match client.grow_table(&table, count + slack) {
-                    Err(Error::TooLarge(_)) if slack > 0 => slack /= 16,
-                    grown => table = grown.map_err(|error| self.failure_to_grow(error))?,
-                }
+        let (Parts { records, keys, index, .. }, mut slack) = (&self.parts, ids / 2);
+        // Another worker may have made the room, so it looks before it asks for more.
+        let mut is_up_to_date = false;
+        while !self.has_room(ids, depth) {
+            let count = if self.has_room(ids, 0) { 0 } else { ids + slack };
+            let tables = match is_up_to_date {
+                false => client.tables(),
+                true => client.grow_together(&[(keys, count), (records, count), (index, 1 << depth)]),
+            };
+            match tables {
+                Err(Error::TooLarge(_)) if count > ids => slack /= 16,
+                tables => self.note_sizes(&tables.map_err(|error| self.failure_to_grow(error))?)?,
             }
-            reached = reached.min(table.record_count());
+            is_up_to_date = true;
         }
-        self.hints.ids.fetch_max(reached.min((1 << ID_BITS) - 1), Relaxed);
         Ok(())
     }
 
-    pub(crate) fn has_room_for_depth(&self, depth: u32) -> bool {
-        1 << depth <= self.hints.buckets.load(Relaxed)
-    }
-
-    pub(crate) fn make_room_for_depth(&self, client: &mut Client, depth: u32) -> Result<()> {
-        if !self.has_room_for_depth(depth) {
-            let index = client.grow_table(&self.parts.index, 1 << depth);
-            self.hints
-                .buckets
-                .fetch_max(index.map_err(|error| self.failure_to_grow(error))?.record_count(), Relaxed);
-        }
+    fn note_sizes(&self, tables: &[Table]) -> Result<()> {
+        let size = |part: &Table| {
+            let now = tables.iter().find(|table| table.record(0) == part.record(0));
+            now.map(Table::record_count).ok_or_else(|| Error::NoSuchTable(self.name().into()))
+        };
+        let ids = size(&self.parts.records)?.min(size(&self.parts.keys)?);
+        self.hints.ids.fetch_max(ids.min((1 << ID_BITS) - 1), Relaxed);
+        self.hints.buckets.fetch_max(size(&self.parts.index)?, Relaxed);
         Ok(())
     }
 

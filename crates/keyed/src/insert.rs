@@ -6,7 +6,7 @@ use crate::layout::{Bucket, ENTRIES, Hash, ID_BITS, VACANT, id_in};
 use crate::lookup::Sighting;
 use crate::rounds::Plan;
 use crate::{BATCH_KEYS, KeyedTable, Keys, Packed};
-use farline::{Client, Error, Result};
+use farline::{Client, Error, Handover, Result};
 
 /// So many go into one bucket in a round.
 const KEYS_PER_BUCKET_MAX: usize = 256;
@@ -22,11 +22,19 @@ pub struct Inserted {
     pub is_new: Vec<bool>,
 }
 
+/// What a bucket that splits has to place.
+#[derive(Clone, Copy)]
+enum Occupant {
+    Entry(u64),
+    /// A key that has no id yet, by its place in the sighting.
+    Newcomer(usize),
+}
+
 /// A bucket that a split leaves.
 struct Leaf {
     number: u64,
     depth: u32,
-    entries: Vec<u64>,
+    occupants: Vec<Occupant>,
 }
 
 impl KeyedTable {
@@ -41,6 +49,18 @@ impl KeyedTable {
         keys: &(impl Keys + ?Sized),
         records: Option<&[u8]>,
     ) -> Result<Inserted> {
+        self.insert_as_part(client, None, keys, records)
+    }
+
+    /// The same, as a step of some `work`. Any pause since that was taken on ends it.
+    #[doc(hidden)]
+    pub fn insert_as_part(
+        &self,
+        client: &mut Client,
+        work: Option<Handover>,
+        keys: &(impl Keys + ?Sized),
+        records: Option<&[u8]>,
+    ) -> Result<Inserted> {
         let packed = keys.packed(self.key_type())?;
         let keys = Vec::from_iter(packed.chunks(self.key_bytes()));
         let (firsts, zeros) = (first_positions(&keys), vec![0; self.records().record_bytes()]);
@@ -50,6 +70,7 @@ impl KeyedTable {
         }
         let record = |key: usize| records.map_or(&zeros[..], |all| &all[key * zeros.len()..][..zeros.len()]);
         let fates = self.in_rounds(client, &keys, &firsts, |client, sighting, open| {
+            work.iter().try_for_each(|&work| client.check_unpaused(work))?;
             self.plan_insertions(client, sighting, |key| (keys[open[key]], record(open[key])))
         })?;
         let (ids, is_new) =
@@ -85,15 +106,14 @@ impl KeyedTable {
         let (next_id, count) = (head.get(0, self.parts.next_id), head.get(0, self.parts.count));
         let depth = |more: u64| ((count + more) / KEYS_PER_BUCKET_AT_EASE).next_power_of_two().ilog2();
         let most = firsts.len() as u64;
-        if self.has_room_for_ids(next_id + most) && self.has_room_for_depth(depth(most)) {
+        if self.has_room(next_id + most, depth(most)) {
             return Ok(());
         }
         let found = self.find(client, &Packed(keys))?;
         let absent =
             (0..found.len()).filter(|&key| found[key].is_none() && firsts[key] == key).count() as u64;
         if absent > 0 {
-            self.make_room_for_ids(client, next_id + absent)?;
-            self.make_room_for_depth(client, depth(absent))?;
+            self.make_room(client, next_id + absent, depth(absent))?;
         }
         Ok(())
     }
@@ -111,15 +131,12 @@ impl KeyedTable {
         if absent.is_empty() {
             return Ok(plan);
         }
-        let mut ids = vec![None; spots.len()];
-        absent.iter().zip(self.take_ids(client, absent.len())?).for_each(|(&key, id)| ids[key] = Some(id));
-        let id_of = |key: usize| ids[key].expect("only keys with an id are grouped");
-        absent.retain(|&key| ids[key].is_some());
+        let (in_order, mut postponed) = (absent.clone(), Vec::new());
         let mut groups = sighting.groups(&mut absent);
         let most = KEYS_PER_BUCKET_MAX
             .min(BYTES_PER_BUCKET_MAX / (self.key_bytes() + self.records().record_bytes()));
         for group in groups.iter_mut().filter(|group| group.len() > most) {
-            self.put_back(group[most..].iter().map(|&key| id_of(key)));
+            postponed.extend_from_slice(&group[most..]);
             *group = &group[..most];
         }
 
@@ -130,37 +147,46 @@ impl KeyedTable {
         let residents = self.keys(client, &residents)?.keys;
         let mut hashes = residents.chunks(self.key_bytes()).map(|key| self.parts.hash(key));
 
-        let mut deepest = 0;
-        for group in groups.iter().copied() {
+        // The splits come before the ids, so that all the room is asked for at once.
+        let (mut splits, mut deepest) = (Vec::new(), 0);
+        for group in groups.iter().filter(|group| !fits(group)) {
+            let (bucket, mut leaves) = (sighting.bucket(group[0]), Vec::new());
+            let newcomers = group.iter().map(|&key| (Occupant::Newcomer(key), spots[key].hash));
+            let all = occupied(bucket).map(Occupant::Entry).zip(&mut hashes).chain(newcomers).collect();
+            split(bucket.number, bucket.depth().expect("it owns a key"), all, &mut leaves)?;
+            deepest = leaves.iter().fold(deepest, |deepest, leaf| leaf.depth.max(deepest));
+            splits.push(leaves);
+        }
+        let (mut ids, mut splits) = (vec![0; spots.len()], splits.into_iter());
+        in_order
+            .iter()
+            .zip(self.take_ids(client, in_order.len(), deepest)?)
+            .for_each(|(&key, id)| ids[key] = id);
+        self.put_back(postponed.into_iter().map(|key| ids[key]));
+
+        let entry_of = |occupant| match occupant {
+            Occupant::Entry(entry) => entry,
+            Occupant::Newcomer(key) => spots[key].hash.entry(ids[key]),
+        };
+        for group in groups {
             let bucket = sighting.bucket(group[0]);
-            let depth = bucket.depth().expect("it owns a key");
-            let newcomers = group.iter().map(|&key| (spots[key].hash.entry(id_of(key)), spots[key].hash));
             let update;
             if fits(group) {
-                update = plan.changes.begin(bucket, depth);
-                for (place, (entry, _)) in spots[group[0]].vacancies.zip(newcomers) {
-                    plan.changes.set_entry(bucket.number, place, entry);
+                update = plan.changes.begin(bucket, bucket.depth().expect("it owns a key"));
+                for (place, &key) in spots[group[0]].vacancies.zip(group) {
+                    plan.changes.set_entry(bucket.number, place, entry_of(Occupant::Newcomer(key)));
                 }
             } else {
-                let mut leaves = Vec::new();
-                split(
-                    bucket.number,
-                    depth,
-                    occupied(bucket).zip(&mut hashes).chain(newcomers).collect(),
-                    &mut leaves,
-                )?;
-                deepest = leaves.iter().fold(deepest, |deepest, leaf| leaf.depth.max(deepest));
+                let leaves = splits.next().expect("it has been split");
                 update = plan.changes.begin(bucket, leaves[0].depth);
-                write_leaves(&mut plan.changes, bucket, &leaves);
+                write_leaves(&mut plan.changes, bucket, &leaves, entry_of);
             }
             for &key in group {
                 let (bytes, record) = given(key);
-                plan.changes.insert(id_of(key), bytes, record);
-                plan.changed.push((key, id_of(key), update));
+                plan.changes.insert(ids[key], bytes, record);
+                plan.changed.push((key, ids[key], update));
             }
         }
-        let room = self.make_room_for_depth(client, deepest);
-        room.inspect_err(|_| self.put_back(plan.changed.iter().map(|it| it.1)))?;
         Ok(plan)
     }
 }
@@ -170,9 +196,9 @@ fn occupied(bucket: Bucket<'_>) -> impl Iterator<Item = u64> {
 }
 
 /// Halves a bucket until its entries fit. The first leaf keeps its number.
-fn split(number: u64, depth: u32, entries: Vec<(u64, Hash)>, leaves: &mut Vec<Leaf>) -> Result<()> {
+fn split(number: u64, depth: u32, entries: Vec<(Occupant, Hash)>, leaves: &mut Vec<Leaf>) -> Result<()> {
     if entries.len() <= ENTRIES {
-        leaves.push(Leaf { number, depth, entries: entries.into_iter().map(|(entry, _)| entry).collect() });
+        leaves.push(Leaf { number, depth, occupants: entries.into_iter().map(|(it, _)| it).collect() });
         return Ok(());
     }
     if depth == ID_BITS {
@@ -184,19 +210,18 @@ fn split(number: u64, depth: u32, entries: Vec<(u64, Hash)>, leaves: &mut Vec<Le
 }
 
 /// The new buckets need no condition. Only a split of `bucket` can bring them forth, so they are still zeros.
-fn write_leaves(changes: &mut Changes, bucket: Bucket, leaves: &[Leaf]) {
+fn write_leaves(changes: &mut Changes, bucket: Bucket, leaves: &[Leaf], entry_of: impl Fn(Occupant) -> u64) {
     let (first, others) = leaves.split_first().expect("a split leaves two or more");
     for (place, &old) in bucket.entries.iter().enumerate() {
-        let entry = first.entries.get(place).copied().unwrap_or(VACANT);
+        let entry = first.occupants.get(place).map_or(VACANT, |&it| entry_of(it));
         if entry != old {
             changes.set_entry(bucket.number, place, entry);
         }
     }
     for leaf in others {
         changes.set_heading(leaf.number, bucket.next_heading(leaf.depth));
-        leaf.entries
-            .iter()
-            .enumerate()
-            .for_each(|(place, &entry)| changes.set_entry(leaf.number, place, entry));
+        for (place, &occupant) in leaf.occupants.iter().enumerate() {
+            changes.set_entry(leaf.number, place, entry_of(occupant));
+        }
     }
 }

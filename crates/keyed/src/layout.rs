@@ -1,14 +1,8 @@
 //! The stored format, which every later release must open. docs/design/keyed-tables.md describes it.
 
-use farline::{Error, Field, Result, Schema, Table, Type, Untyped};
+use farline::{Field, Result, Schema, Table, Type, Untyped};
+use farline_protocol::model::keyed;
 use twox_hash::XxHash3_64;
-
-const FORMAT: u32 = 1;
-/// The name of the head's first field is this, the format, and what that format adds. So it is there from the start.
-const MARK: &str = "keyed table of format ";
-const SEED_MARK: &str = " with seed ";
-/// So much of a keyed table's name goes into those of its parts, which must fit in 255 bytes too.
-const STEM_BYTES_MAX: usize = 200;
 
 /// The longest name that a key can be.
 pub const KEY_BYTES_MAX: usize = 1024;
@@ -19,63 +13,12 @@ pub const FIRST_DEPTH: u32 = 8;
 /// An entry has so many bits for an id. No bucket goes by more bits of a hash either, which leaves the rest for the tag.
 pub const ID_BITS: u32 = 40;
 
-/// The tables that go with a head.
-#[derive(Clone, Copy, Debug)]
-pub enum Part {
-    Records,
-    Keys,
-    Index,
-}
-
-impl Part {
-    pub const ALL: [Part; 3] = [Part::Records, Part::Keys, Part::Index];
-
-    pub fn word(self) -> &'static str {
-        match self {
-            Part::Records => "records",
-            Part::Keys => "keys",
-            Part::Index => "index",
-        }
-    }
-
-    pub fn name(self, keyed: &str, seed: u64) -> String {
-        format!("{}/{}@{seed:016x}", stem(keyed), self.word())
-    }
-
-    /// If `name` is that of such a part: the stem of the name that its head was created with, and its seed.
-    pub fn of(self, name: &str) -> Option<(&str, u64)> {
-        let (front, seed) = name.rsplit_once('@').filter(|(_, seed)| seed.len() == 16)?;
-        Some((front.strip_suffix(self.word())?.strip_suffix('/')?, u64::from_str_radix(seed, 16).ok()?))
-    }
-}
-
-pub fn stem(keyed: &str) -> &str {
-    &keyed[..keyed.floor_char_boundary(STEM_BYTES_MAX)]
-}
-
 pub fn head_schema(seed: u64) -> Schema {
     Schema::new()
-        .plain(format!("{MARK}{FORMAT}{SEED_MARK}{seed:016x}"), Type::U8)
+        .plain(keyed::heading(seed), Type::U8)
         .plain("ready", Type::U8)
         .bounded("next_id", Type::U64)
         .counter("count", Type::U64)
-}
-
-/// What follows the mark, if `schema` is that of a head of any format.
-pub fn marking(schema: &Schema) -> Option<&str> {
-    schema.fields().next()?.0.name.strip_prefix(MARK)
-}
-
-pub fn seed_of(head: &Table) -> Result<u64> {
-    let name = head.name();
-    let marking = marking(head.schema())
-        .ok_or_else(|| Error::Invalid(format!("table {name:?} is not a keyed table")))?;
-    let seed = marking.strip_prefix(&format!("{FORMAT}{SEED_MARK}"));
-    seed.and_then(|seed| u64::from_str_radix(seed, 16).ok()).ok_or_else(|| {
-        Error::Invalid(format!(
-            "keyed table {name:?} is of format {marking}, and this release reads {FORMAT}"
-        ))
-    })
 }
 
 pub fn keys_schema(key: Type) -> Schema {
@@ -107,11 +50,11 @@ pub struct Parts {
 }
 
 impl Parts {
-    pub fn new(head: Table, [records, keys, index]: [Table; 3]) -> Result<Parts> {
+    pub fn new(seed: u64, [head, records, keys, index]: [Table; 4]) -> Result<Parts> {
         let words =
             index_schema().fields().map(|(spec, _)| index.field(&spec.name)).collect::<Result<_>>()?;
         Ok(Parts {
-            seed: seed_of(&head)?,
+            seed,
             next_id: head.field("next_id")?,
             count: head.field("count")?,
             key: keys.field("key")?,

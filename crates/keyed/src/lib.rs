@@ -17,7 +17,7 @@
 //! # Ok::<(), farline::Error>(())
 //! ```
 //!
-//! It is written on the public client alone. Three rules make it right, whatever becomes of a worker:
+//! Its keys are kept by the public client's reads and updates alone. Three rules make it right, whatever becomes of a worker:
 //!
 //! - At any moment one bucket of the index owns a key, and that bucket alone says whether the key is there.
 //! - Every change is one update, on condition that the owning bucket is still as it was read.
@@ -34,8 +34,10 @@ mod layout;
 mod lookup;
 mod rounds;
 
-pub use catalog::{drop_table, is_piece};
+pub use catalog::drop_table;
 pub use export::Export;
+#[doc(hidden)]
+pub use farline_protocol::model::keyed::{Makeup, Piece};
 pub use insert::Inserted;
 pub use keys::{Key, Keys, Packed};
 pub use lookup::KeysOfIds;

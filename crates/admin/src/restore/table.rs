@@ -8,7 +8,7 @@ use crate::jobs::Progress;
 use crate::schedule;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
-use farline_keyed::is_piece;
+use farline_keyed::Makeup;
 use farline_protocol::model::schema::check_name;
 use farline_protocol::wire::message::Command;
 use sources::Wanted;
@@ -73,10 +73,10 @@ fn carry_out(
     let mut sources = sources::find(client, &nodes, wanted, &restore.from, Some(checked), observe)?;
     let spec =
         sources.tables.iter().find(|it| it.name == restore.table).expect("it was chosen for that table");
-    let is_replacing_a_piece = tables.iter().any(|it| it.name() == name && is_piece(name, it.schema()));
-    if is_piece(name, &spec.schema) || is_replacing_a_piece {
+    let saved = Makeup::of(&sources.tables, &restore.table).map(|(whole, _)| whole.name());
+    if let Some(keyed) = saved.or(Makeup::of(&tables, name).map(|(whole, _)| whole.name())) {
         return Err(Error::Invalid(format!(
-            "table {name:?} is one of the four that make up a keyed table, which come back only with a whole checkpoint"
+            "that is one of the four tables of keyed table {keyed:?}, which come back only with a whole checkpoint"
         )));
     }
 

@@ -139,14 +139,14 @@ fn write_rows(
 impl super::Writer for Writer {
     fn write(&mut self, records: &[u8]) -> Result<()> {
         let mut text = String::new();
-        // Only quotes keep the blanks around a name, and tell it from a missing value.
-        let quotes = if self.columns[0].is_name { QuoteStyle::NonNumeric } else { QuoteStyle::Necessary };
+        // Only quotes keep the blanks around a name, and tell it from a missing value. The library would leave `NaN` bare.
+        let quotes = if self.columns[0].is_name { QuoteStyle::Never } else { QuoteStyle::Necessary };
         write_rows(&mut self.file, quotes, |writer| {
             for record in records.chunks(self.record_bytes) {
                 for Column { kind, range, is_name, .. } in &self.columns {
                     text.clear();
                     match is_name {
-                        true => text += names::to_text(&record[range.clone()])?,
+                        true => names::write_text(&record[range.clone()], &mut text)?,
                         false => value::write(*kind, &record[range.clone()], &mut text),
                     }
                     writer.write_field(&text)?;

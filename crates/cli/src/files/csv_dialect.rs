@@ -8,7 +8,7 @@ use farline_files::{
 };
 
 use super::roles::{Claim, Roles, Title};
-use super::{Column, Ids, Wanted, is_signed, names, narrow};
+use super::{Column, Wanted, is_signed, names, narrow};
 use crate::value;
 
 /// A spreadsheet may have a title above its table.
@@ -83,14 +83,17 @@ impl Dialect {
                 let mut splitter = Splitter::new(separator);
                 let expects_names = match earlier {
                     Some(earlier) => earlier.is_header_short && earlier.separator == separator,
-                    None => wanted.ids == Ids::Column(String::new()),
+                    None => wanted.needs_row_names(),
                 };
                 // NumPy writes its header as a comment.
                 for text in [Some(line.text), line.text.strip_prefix(b"# ")].into_iter().flatten() {
                     let Ok(header) = splitter.split(text) else { continue };
                     let titles =
                         titles_with_blanks(text, separator, schema).unwrap_or_else(|| titles(header));
-                    let known = titles.iter().filter(|title| Column::find(schema, title).is_some()).count();
+                    let is_known = |title: &&String| {
+                        [schema, &wanted.chosen].iter().any(|it| Column::find(it, title).is_some())
+                    };
+                    let known = titles.iter().filter(is_known).count();
                     match Self::new(wanted, separator, text, titles, &lines[at + 1..], expects_names) {
                         Ok(dialect) => found.push(dialect),
                         Err(error) if known > closest.0 => closest = (known, error),

@@ -137,8 +137,15 @@ fn read_groups(reader: &impl FileReader, wanted: &Wanted, placing: &mut Placing,
             }
             for (index, source) in sources.iter_mut().enumerate() {
                 let mut records = rows.clone().zip(piece.chunks_mut(row_bytes));
+                let has_strings = fields.get(index).is_some_and(|(at, column)| {
+                    column.is_name
+                        && footer.schema_descr().column(*at).physical_type() == Physical::BYTE_ARRAY
+                });
                 let mut take = |cell: Cell| {
                     let (row, record) = records.next().expect("there is a cell for each row");
+                    if let (true, Cell::Text(name)) = (has_strings, cell) {
+                        names::check_string(name).with_context(|| format!("row {row}"))?;
+                    }
                     match fields.get(index) {
                         Some((_, column)) => put(cell, column, &mut record[column.range.clone()])
                             .with_context(|| format!("row {row}, column {:?}", column.name)),

@@ -1,6 +1,6 @@
 //! What each of a file's columns is to a load. That follows from the titles alone, and is the same in every format.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use farline::{FieldSpec, Schema, Type};
 use farline_files::is_title_of_row_names;
 
@@ -32,11 +32,27 @@ pub enum Ids {
     Column(String),
     /// The column says that a salvage and `export --surviving` write.
     Exported,
+    /// The first column that is loaded has a keyed table's keys, and is no field. Its title is a default unless `is_named`.
+    Keys { is_named: bool },
 }
 
 impl Wanted {
     pub fn has_ids(&self) -> bool {
-        !matches!(self.ids, Ids::From(_))
+        matches!(self.ids, Ids::Column(_) | Ids::Exported)
+    }
+
+    /// The title of the column that has the keys.
+    fn key_title(&self) -> Option<&str> {
+        self.chosen
+            .fields()
+            .next()
+            .filter(|_| matches!(self.ids, Ids::Keys { .. }))
+            .map(|(key, _)| &*key.name)
+    }
+
+    /// Whether an untitled index is to give the ids or the keys.
+    pub fn needs_row_names(&self) -> bool {
+        self.ids == Ids::Column(String::new()) || self.key_title() == Some("")
     }
 
     /// Where a row that has been read has the fields.
@@ -127,7 +143,7 @@ pub struct Roles {
 impl Roles {
     pub fn of(wanted: &Wanted, titles: &[Title]) -> Result<Roles> {
         let ids = match &wanted.ids {
-            Ids::From(_) => None,
+            Ids::From(_) | Ids::Keys { .. } => None,
             Ids::Column(name) => Some(find_named(name, titles)?),
             Ids::Exported => Some(find_exported(&wanted.table, titles)?),
         };
@@ -135,13 +151,16 @@ impl Roles {
         let mut columns = Column::all_from(&wanted.chosen, wanted.start());
         columns[0].is_name = wanted.has_names;
         let (mut positions, mut markers) = (vec![None; columns.len()], Vec::new());
+        let keys = wanted.key_title().map(|title| find_keys(wanted, title, titles)).transpose()?;
+        positions[0] = keys;
         for (position, title) in titles.iter().enumerate() {
-            let gives_ids = ids == Some(position);
-            let field = match gives_ids || title.is_id() {
+            let (gives_ids, gives_keys) = (ids == Some(position), keys == Some(position));
+            let field = match gives_ids || gives_keys || title.is_id() {
                 true => own_field(&wanted.table, title, titles),
                 false => Column::find(&wanted.table, &title.text),
             };
-            if let Some(index) = columns.iter().position(|column| Some(&*column.name) == field) {
+            let mut fields = usize::from(keys.is_some())..columns.len();
+            if let Some(index) = fields.find(|&index| Some(&*columns[index].name) == field) {
                 let name = &columns[index].name;
                 ensure!(positions[index].replace(position).is_none(), "it has two columns {name:?}");
             }
@@ -157,11 +176,13 @@ impl Roles {
             }
             let claim = match field {
                 _ if gives_ids => Some(Claim::Ids),
+                _ if gives_keys => None,
                 Some(_) => (title.origin != Origin::Unsaid && ids.is_none()).then_some(Claim::Perhaps),
                 None if asks_for_index && title.is_of_row_names() => Some(Claim::Rival),
                 None => claim_of_other(wanted, title, position)?.filter(|_| ids.is_none()),
             };
-            markers.extend(claim.map(|claim| Marker {
+            // Keys alone place the rows, so nothing else says which record one is.
+            markers.extend(claim.filter(|_| keys.is_none()).map(|claim| Marker {
                 position,
                 title: if gives_ids && asks_for_index { String::new() } else { title.key() },
                 claim,
@@ -180,10 +201,8 @@ impl Roles {
 fn claim_of_other(wanted: &Wanted, title: &Title, position: usize) -> Result<Option<Claim>> {
     if !(wanted.is_a_choice || title.is_of_row_names() || title.origin == Origin::Range) {
         let fields = Vec::from_iter(wanted.table.fields().map(|(field, _)| field.name.as_str())).join(", ");
-        bail!(
-            "it has a column {:?}, and the table has only {fields}; see --fields and --id-column",
-            title.text
-        );
+        let option = if wanted.key_title().is_some() { "--key-column" } else { "--id-column" };
+        bail!("it has a column {:?}, and the table has only {fields}; see --fields and {option}", title.text);
     }
     let key = title.key();
     let is_like_ids =
@@ -216,10 +235,31 @@ fn find_named(name: &str, titles: &[Title]) -> Result<usize> {
         match Vec::from_iter((0..titles.len()).filter(|&position| fits(&titles[position])))[..] {
             [] => {}
             [position] => return Ok(position),
-            _ => bail!("it has two columns {name:?}, and only one can give the ids"),
+            _ => bail!("it has two columns {name:?}, and only one can say which record a row is"),
         }
     }
     bail!("it has no column {name:?}")
+}
+
+/// An export has the keys under `key`, after as many underscores as set that apart from the fields of its own table.
+fn find_keys(wanted: &Wanted, title: &str, titles: &[Title]) -> Result<usize> {
+    if wanted.ids == (Ids::Keys { is_named: true }) {
+        return find_named(title, titles);
+    }
+    let position = find_named(title, titles).map_err(|error| anyhow!("{error}; see --key-column"))?;
+    let is_rival = |other: &&Title| {
+        other.key() != title
+            && other.key().trim_start_matches('_') == "key"
+            && Column::find(&wanted.table, &other.text).is_none()
+    };
+    match titles.iter().find(is_rival) {
+        None => Ok(position),
+        Some(Title { text, .. }) => {
+            bail!(
+                "two of its columns may have the keys; give --key-column '{text}' or --key-column '{title}'"
+            )
+        }
+    }
 }
 
 /// Its title is `id`, after as many underscores as set it apart from the fields.

@@ -64,12 +64,15 @@ fn a_creation_or_a_drop_that_was_cut_short_leaves_nothing_in_the_way() {
     let (client, tables) = (&mut common::connect(&cluster), format_1());
     let cut_short = (1..=4).map(|made| &tables[..made]).chain((1..4).map(|dropped| &tables[dropped..]));
     for left in cut_short {
-        create(client, left);
+        let made = create(client, left);
         assert!(matches!(KeyedTable::open(client, "old"), Err(Error::NoSuchTable(_))));
         let table = KeyedTable::create(client, "old", Type::U64, &tables[1].1).unwrap();
         assert_eq!(table.insert(client, &[5], None).unwrap().ids, [0]);
-        assert_eq!(client.tables().unwrap().len(), 4);
+        // Without a head, nothing shows that a table is not a user's.
+        let headless = if left[0].0 == "old" { &[][..] } else { &made };
+        assert_eq!(client.tables().unwrap().len(), 4 + headless.len());
         drop_table(client, table.records()).unwrap();
+        headless.iter().for_each(|table| client.drop_table(table).unwrap());
         assert!(client.tables().unwrap().is_empty());
     }
 }
@@ -108,8 +111,28 @@ fn a_handle_follows_a_renamed_table_and_never_reaches_a_successor() {
 
     let index = part(client, "table/index");
     assert_invalid(KeyedTable::open(client, index.name()), "is not a keyed table");
-    client.drop_table(&index).unwrap();
-    assert_invalid(KeyedTable::open(client, "table"), "has lost its part \"table/index@");
+    assert_invalid(client.drop_table(&index), "is a part of keyed table");
+}
+
+/// An earlier release let a part be dropped alone, and a restore bring a head back as zeros.
+#[test]
+fn a_table_of_format_1_that_lacks_something_is_neither_opened_nor_replaced() {
+    let cluster = common::cluster(Disorder::Mild);
+    let (client, tables) = (&mut common::connect(&cluster), format_1());
+    for (count, ready, reason) in [(3, 1, "has lost its part \"old/index@"), (4, 0, "export --surviving")] {
+        let (made, mut update) = (create(client, &tables[..count]), Update::new());
+        update.set_record(&made[0], 0, &bytes(&[ready << 8, 0, 0])).set_record(
+            &made[2],
+            5,
+            &bytes(&[9, 0x101]),
+        );
+        assert_eq!(client.update(update).unwrap(), farline::Outcome::Committed);
+        assert_invalid(KeyedTable::open(client, "old"), reason);
+        assert_invalid(KeyedTable::open_or_create(client, "old", Type::U64, &tables[1].1), reason);
+        assert_eq!(client.tables().unwrap().len(), count);
+        client.drop_table(&made[0]).unwrap();
+        assert!(client.tables().unwrap().is_empty());
+    }
 }
 
 #[test]

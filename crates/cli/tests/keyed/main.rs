@@ -4,12 +4,19 @@ mod calls;
 mod command;
 #[path = "../common/mod.rs"]
 mod common;
+mod damage;
 mod faults;
 mod history;
 mod lifetimes;
+mod loading;
 mod released;
+mod wholeness;
 
+use std::process::Command;
+
+use common::Sandbox;
 use farline::{Client, Schema, Type};
+use farline_admin::local::LocalCluster;
 use farline_keyed::KeyedTable;
 
 /// A keyed table whose records are one number.
@@ -38,4 +45,19 @@ fn contents(client: &mut Client, table: &KeyedTable) -> Vec<(u64, u64, u64)> {
 /// The table of which a name begins so.
 fn part(client: &mut Client, start: &str) -> farline::Table {
     client.tables().unwrap().into_iter().find(|table| table.name().starts_with(start)).unwrap()
+}
+
+/// The name and the number of records of every table.
+fn listing(client: &mut Client) -> Vec<(String, u64)> {
+    client.tables().unwrap().iter().map(|table| (table.name().into(), table.record_count())).collect()
+}
+
+/// Makes commands for a cluster.
+fn commands<'a>(sandbox: &'a Sandbox, cluster: &LocalCluster) -> impl Fn(&str) -> Command + use<'a> {
+    let name = cluster.name().to_owned();
+    move |arguments| {
+        let mut command = sandbox.farline(arguments);
+        command.env("FARLINE_CLUSTER", &name);
+        command
+    }
 }

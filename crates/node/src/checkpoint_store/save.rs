@@ -5,9 +5,10 @@ use super::folders::{self, DataDirectory};
 use super::format::{BLOCK_BYTES_MAX, Block, ID_BYTES, MANIFEST, Manifest, RECORDS};
 use super::pace::Pace;
 use anyhow::{Context, Result};
-use farline::owner_of;
+use farline::go_together;
 use farline_protocol::model::damaged;
 use farline_protocol::model::job::{Contents, NO_ROOM};
+use farline_protocol::model::keyed::Makeup;
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::node::{Scan, Visited};
 use rustix::fs::{Advice, fadvise};
@@ -95,13 +96,15 @@ impl Writer<'_> {
     }
 }
 
-/// The tables that farline has made for one owner are of use only together, so all count as damaged if one is.
+/// The tables of one owner, run or keyed table, are of use only together, so all count as damaged if one is.
 fn saved_tables(scan: &Scan) -> Vec<TableSpec> {
-    let owners = Vec::from_iter(scan.damaged.iter().filter_map(|(entry, _)| owner_of(&entry.spec)));
     let mut tables = Vec::from_iter(scan.tables.iter().map(|entry| entry.spec.clone()));
+    let keyed = scan.damaged.iter().filter_map(|(entry, _)| Makeup::of(&tables, &entry.spec.name));
+    let pieces = Vec::from_iter(keyed.flat_map(|(whole, _)| whole.pieces()).map(|(_, it)| it.name.clone()));
     for (index, entry) in scan.tables.iter().enumerate() {
         let lost = scan.damaged.iter().find(|(it, _)| it == entry).map(|&(_, count)| count);
-        if lost.is_some() || owner_of(&entry.spec).is_some_and(|it| owners.contains(&it)) {
+        let has_damaged_owner = scan.damaged.iter().any(|(it, _)| go_together(&it.spec, &entry.spec));
+        if lost.is_some() || has_damaged_owner || pieces.contains(&entry.spec.name) {
             damaged::make_copy(&mut tables, index, lost.unwrap_or(0));
         }
     }

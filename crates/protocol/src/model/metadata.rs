@@ -32,6 +32,8 @@ pub enum Pin {
     LastingTable(TableId),
     /// As `Before`, for such a snapshot.
     LastingBefore(TableId),
+    /// As `Table`, with so many of the following ids too.
+    Run(TableId, u16),
 }
 
 impl Pin {
@@ -43,11 +45,17 @@ impl Pin {
         tables.next().filter(|&first| tables.all(|table| table == first)).map_or(Pin::ALL, Pin::Table)
     }
 
+    /// That for tables which were created together, from the `first` to the `last`.
+    pub fn run(first: TableId, last: TableId) -> Pin {
+        u16::try_from(last.0 - first.0).map_or(Pin::ALL, |more| Pin::Run(first, more))
+    }
+
     /// Whether `table` is among them.
     pub fn covers(self, table: TableId) -> bool {
         match self {
             Pin::Table(pinned) | Pin::LastingTable(pinned) => table == pinned,
             Pin::Before(next) | Pin::LastingBefore(next) => table < next,
+            Pin::Run(first, more) => table >= first && table.0 - first.0 <= more.into(),
         }
     }
 
@@ -57,6 +65,7 @@ impl Pin {
         match self {
             Pin::Table(table) => Pin::LastingTable(table),
             Pin::Before(next) => Pin::LastingBefore(next),
+            Pin::Run(..) => Pin::ALL.lasting(),
             lasting => lasting,
         }
     }
@@ -72,7 +81,7 @@ impl Pin {
 
     pub(crate) fn ring(self) -> Ring {
         match self {
-            Pin::Table(_) | Pin::Before(_) => Ring::Pinned,
+            Pin::Table(_) | Pin::Before(_) | Pin::Run(..) => Ring::Pinned,
             Pin::LastingTable(_) | Pin::LastingBefore(_) => Ring::Lasting,
         }
     }

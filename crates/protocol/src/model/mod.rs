@@ -11,6 +11,7 @@ pub mod forms;
 pub mod history;
 pub mod ids;
 pub mod job;
+pub mod keyed;
 pub mod limits;
 pub mod lines;
 pub mod listing;

@@ -45,6 +45,18 @@ pub struct TableEntry {
     pub since: CutNumber,
 }
 
+impl AsRef<TableSpec> for TableSpec {
+    fn as_ref(&self) -> &TableSpec {
+        self
+    }
+}
+
+impl AsRef<TableSpec> for TableEntry {
+    fn as_ref(&self) -> &TableSpec {
+        &self.spec
+    }
+}
+
 impl TableEntry {
     /// Whether it may be part of a restore, whose end would move [`since`](Self::since).
     pub fn may_be_unfinished(&self) -> bool {

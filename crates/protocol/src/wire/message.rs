@@ -285,7 +285,7 @@ pub enum Command {
     Pin(Pin),
     /// Create a table.
     Create(TableSpec),
-    /// Drop a table, if it exists.
+    /// Drop a table, if it exists. This, `Grow` and `Rename` take a keyed table as a whole, or refuse.
     Drop(TableId),
     /// Have every node scan over the present state.
     Scan(ScanCommand),
@@ -332,6 +332,10 @@ pub enum Command {
         /// The session.
         session: Incarnation,
     },
+    /// Create all of these tables, or none.
+    CreateAll(Vec<TableSpec>),
+    /// Grow all of these tables, or none.
+    GrowAll(Vec<(TableId, u64)>),
 }
 
 impl Command {

@@ -2,7 +2,7 @@
 
 use super::address_space::Caller;
 use super::queue::Waiter;
-use super::{Commands, Owed, is_in_use, restore, tables};
+use super::{Commands, Owed, is_in_use, restore, tables, together};
 use crate::model::activity::Eviction;
 use crate::model::ids::Incarnation;
 use crate::model::metadata::{Event, Pin};
@@ -12,7 +12,7 @@ use crate::node::sequencer::sessions::Sessions;
 use crate::wire::message::{
     BOOTSTRAPPED_ANEW, Command, Fence, MAP_IS_CHANGING, Rejection, Response, why_no_updates,
 };
-use std::sync::Arc;
+use std::slice;
 
 const NOT_YET_IN_USE: &str = "the new cluster has yet to record in the configuration store that it serves";
 /// Bounds the size of a cut. Further reads have their tables pinned.
@@ -84,7 +84,9 @@ impl Commands {
                 }
             }
             Command::Create(_)
+            | Command::CreateAll(_)
             | Command::Grow(..)
+            | Command::GrowAll(_)
             | Command::Rename(..)
             | Command::Install { .. }
             | Command::Drop(_)
@@ -110,7 +112,9 @@ impl Commands {
             }
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
             Command::Create(_)
+            | Command::CreateAll(_)
             | Command::Grow(..)
+            | Command::GrowAll(_)
             | Command::Rename(..)
             | Command::Install { .. }
             | Command::Join { .. }
@@ -147,39 +151,32 @@ impl Commands {
                 return Ok(Some(Owed::Snapshot(None)));
             }
             // The restore has yet to begin, or has stopped. The order is refused in the next cut.
-            Command::Create(_) if shared.is_for_restore && draft.metadata.table_changes == 0 => {
+            Command::Create(_) | Command::CreateAll(_)
+                if shared.is_for_restore && draft.metadata.table_changes == 0 =>
+            {
                 let events = restore::stand_in(&role.map, draft.metadata).map_err(Response::Rejected)?;
                 events.into_iter().for_each(|event| draft.record(event));
                 return Ok(None);
             }
             Command::Create(ref spec) => {
-                if let Some(entry) =
-                    tables::admit(&role.map, draft.metadata, spec.clone()).map_err(Response::Rejected)?
-                {
-                    if !self.has_addresses_for(shared, role, draft, caller, entry.shape.reserved_bytes())? {
-                        return Ok(None);
-                    }
-                    draft.record(Event::Create(Arc::new(entry)));
-                }
+                let events = together::create(&role.map, draft.metadata, slice::from_ref(spec));
+                return self.take_room(shared, role, draft, caller, events);
+            }
+            Command::CreateAll(ref specs) => {
+                let events = together::create(&role.map, draft.metadata, specs);
+                return self.take_room(shared, role, draft, caller, events);
             }
             Command::Grow(table, record_count) => {
-                let growth = tables::admit_growth(&role.map, draft.metadata, table, record_count);
-                if let Some(grown) = growth.map_err(Response::Rejected)? {
-                    if role.map.losses_but(&draft.metadata.rescued).affect(grown) {
-                        shared.growth_waits_in = Some(role.map.epoch);
-                        return Err(Response::NotNow(MAP_IS_CHANGING.into()).into());
-                    }
-                    let bytes = grown.reserved_bytes() - draft.metadata.tables[&table].shape.reserved_bytes();
-                    if !self.has_addresses_for(shared, role, draft, caller, bytes)? {
-                        return Ok(None);
-                    }
-                    draft.record(Event::Grow(table, record_count));
-                }
+                let events = together::grow(&role.map, draft.metadata, table, record_count);
+                return self.take_room(shared, role, draft, caller, events);
+            }
+            Command::GrowAll(ref sizes) => {
+                let events = together::grow_each(&role.map, draft.metadata, sizes);
+                return self.take_room(shared, role, draft, caller, events);
             }
             Command::Rename(table, ref name) => {
-                if tables::admit_name(draft.metadata, table, name).map_err(Response::Rejected)? {
-                    draft.record(Event::Rename(table, name.clone()));
-                }
+                let events = together::rename(draft.metadata, table, name).map_err(Response::Rejected)?;
+                events.into_iter().for_each(|event| draft.record(event));
             }
             Command::Install { table, ref name, replaces } => {
                 if let Some(old) = tables::admit_replacement(draft.metadata, table, name, replaces)
@@ -194,7 +191,8 @@ impl Commands {
                 }
             }
             Command::Drop(table) if draft.metadata.tables.contains_key(&table) => {
-                if !self.drops.drop_tables(shared, draft, sessions, &mut self.waiting, vec![table]) {
+                let all = together::dropped_with(draft.metadata, table).map_err(Response::Rejected)?;
+                if !self.drops.drop_tables(shared, draft, sessions, &mut self.waiting, all) {
                     return Ok(None);
                 }
             }
@@ -233,6 +231,36 @@ impl Commands {
                 return self.join(shared, draft, sessions, previous, forget, wants_turn);
             }
         }
+        Ok(Some(Owed::ClientMetadata))
+    }
+
+    /// Records the `events` that create or grow tables, once the members have addresses for them all.
+    fn take_room(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        draft: &mut Draft,
+        caller: Caller,
+        events: Result<Vec<Event>, Rejection>,
+    ) -> Result<Option<Owed>, Box<Response>> {
+        let (events, mut bytes) = (events.map_err(Response::Rejected)?, 0);
+        for event in &events {
+            if let Event::Create(entry) = event {
+                bytes += entry.shape.reserved_bytes();
+            } else if let &Event::Grow(table, record_count) = event {
+                let shape = draft.metadata.tables[&table].shape;
+                let grown = shape.grown_to(record_count);
+                if role.map.losses_but(&draft.metadata.rescued).affect(grown) {
+                    shared.growth_waits_in = Some(role.map.epoch);
+                    return Err(Response::NotNow(MAP_IS_CHANGING.into()).into());
+                }
+                bytes += grown.reserved_bytes() - shape.reserved_bytes();
+            }
+        }
+        if !self.has_addresses_for(shared, role, draft, caller, bytes)? {
+            return Ok(None);
+        }
+        events.into_iter().for_each(|event| draft.record(event));
         Ok(Some(Owed::ClientMetadata))
     }
 

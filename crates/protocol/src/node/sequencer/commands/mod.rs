@@ -12,6 +12,7 @@ mod restore;
 mod stopping;
 mod tables;
 mod tickets;
+mod together;
 
 pub use restore::would_take_restore;
 
