@@ -73,8 +73,8 @@ pub unsafe extern "C" fn farline_keyed_open(
     })
 }
 
-/// A new handle on the table of its records, for reads, updates and transactions by id. farline_drop_table of that drops
-/// the whole keyed table.
+/// A new handle on the table of its records, for reads, updates and transactions by id. To drop or rename that is to drop
+/// or rename the whole keyed table.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_keyed_records(
     table: Option<&FarlineKeyedTable>,

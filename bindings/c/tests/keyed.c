@@ -60,6 +60,11 @@ void test_keyed(Bank *bank) {
     OK(farline_keyed_export(client, accounts, add_up, &total));
     EXPECT(total == 37);
 
+    OK(farline_rename_table(client, records, "by records"));
+    FarlineKeyedTable *moved;
+    OK(farline_keyed_open(client, "by records", &moved));
+    OK(farline_keyed_rename(client, moved, "renamed"));
+    farline_keyed_free(moved);
     OK(farline_drop_table(client, records));
     farline_keyed_free(again);
     FAILS(farline_keyed_open(client, "renamed", &again), FARLINE_NO_SUCH_TABLE, "renamed");
