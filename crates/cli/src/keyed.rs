@@ -194,7 +194,7 @@ pub fn put(
         }
     }
     let Inserted { ids, is_new } =
-        table.insert_as_part(client, Some(work.handover()), &Packed(keys), Some(&records))?;
+        table.insert_as_part(client, work.handover(), &Packed(keys), Some(&records))?;
     let new = is_new.iter().filter(|&&is_new| is_new).count();
     let old = ids.iter().copied().zip(rows).zip(&is_new).filter(|(_, is_new)| !**is_new).map(|(row, _)| row);
     let loaded = client.load_fields(work.handover(), fields, old);

@@ -123,7 +123,7 @@ impl Client {
 
     /// For work whose steps are each taken on by themselves: fails if this process has been paused since the whole was.
     #[doc(hidden)]
-    pub fn check_unpaused(&mut self, whole: Handover) -> Result<()> {
+    pub fn check_for_pause(&mut self, whole: Handover) -> Result<()> {
         let now = self.connection.now();
         let may_go_on =
             self.connection.options.resend_after_pause || self.connection.driver_at(now).admits(whole);

@@ -58,6 +58,7 @@ pub struct Row {
     bytes: Vec<u8>,
     /// Where each is in `bytes`, and whether it had quotes.
     fields: Vec<(Range<usize>, bool)>,
+    may_go_on: bool,
 }
 
 impl Row {
@@ -82,6 +83,11 @@ impl Row {
     /// Whether that field had quotes.
     pub fn is_quoted(&self, index: usize) -> bool {
         self.fields.get(index).is_some_and(|&(_, is_quoted)| is_quoted)
+    }
+
+    /// Whether it ends here only because `\"` was taken for a quote. By RFC 4180 it goes on in the next line.
+    pub fn may_go_on(&self) -> bool {
+        self.may_go_on
     }
 
     /// Those up to the last that is not empty.
@@ -116,12 +122,14 @@ impl Splitter {
     /// Within quotes, a quote is `""`. A line that makes no sense so may have `\"`, as R's `write.table` and Spark write.
     #[inline]
     pub fn split(&mut self, text: &[u8]) -> Result<&Row, BadQuote> {
+        self.row.may_go_on = false;
         if !self.cut(text)
             && let Err(fault) = self.parse(text)
         {
             let mut doubled = text.to_vec();
             memchr::memmem::find_iter(text, b"\\\"").for_each(|at| doubled[at] = b'"');
             self.parse(&doubled).map_err(|_| fault)?;
+            self.row.may_go_on = fault == BadQuote::Open;
         }
         Ok(&self.row)
     }
@@ -129,7 +137,7 @@ impl Splitter {
     /// Gives the same fields as the parser, and sooner (journal/graph-files.md), but gives up at a quote.
     #[inline]
     fn cut(&mut self, text: &[u8]) -> bool {
-        let Self { separator, is_special, row: Row { bytes, fields }, .. } = self;
+        let Self { separator, is_special, row: Row { bytes, fields, .. }, .. } = self;
         text.clone_into(bytes);
         fields.clear();
         // The field so far, without its padding, and where its next word begins.
@@ -154,7 +162,7 @@ impl Splitter {
     }
 
     fn parse(&mut self, mut text: &[u8]) -> Result<(), BadQuote> {
-        let Self { separator, parser, row: Row { bytes, fields }, .. } = self;
+        let Self { separator, parser, row: Row { bytes, fields, .. }, .. } = self;
         let is_padding = |byte: &&u8| **byte == b' ' || (**byte == b'\t' && *separator != Separator::Tab);
         fields.clear();
         if bytes.len() <= text.len() {

@@ -49,7 +49,8 @@ impl KeyedTable {
         keys: &(impl Keys + ?Sized),
         records: Option<&[u8]>,
     ) -> Result<Inserted> {
-        self.insert_as_part(client, None, keys, records)
+        let work = client.take_on();
+        self.insert_as_part(client, work.handover(), keys, records)
     }
 
     /// The same, as a step of some `work`. Any pause since that was taken on ends it.
@@ -57,7 +58,7 @@ impl KeyedTable {
     pub fn insert_as_part(
         &self,
         client: &mut Client,
-        work: Option<Handover>,
+        work: Handover,
         keys: &(impl Keys + ?Sized),
         records: Option<&[u8]>,
     ) -> Result<Inserted> {
@@ -69,8 +70,7 @@ impl KeyedTable {
             self.make_room_beforehand(client, &packed, &firsts)?;
         }
         let record = |key: usize| records.map_or(&zeros[..], |all| &all[key * zeros.len()..][..zeros.len()]);
-        let fates = self.in_rounds(client, &keys, &firsts, |client, sighting, open| {
-            work.iter().try_for_each(|&work| client.check_unpaused(work))?;
+        let fates = self.in_rounds(client, work, &keys, &firsts, |client, sighting, open| {
             self.plan_insertions(client, sighting, |key| (keys[open[key]], record(open[key])))
         })?;
         let (ids, is_new) =

@@ -3,7 +3,7 @@
 use crate::changes::Changes;
 use crate::lookup::Sighting;
 use crate::{BATCH_KEYS, KeyedTable};
-use farline::{Client, Error, Outcome, Result};
+use farline::{Client, Error, Handover, Outcome, Result};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
@@ -47,10 +47,11 @@ impl KeyedTable {
     }
 
     /// Gives the fate of each of the `keys`, where `firsts` says which are repeats. `plan` is told where in `keys` those
-    /// of the sighting are.
+    /// of the sighting are. Any pause since the `whole` work was taken on ends it.
     pub(crate) fn in_rounds(
         &self,
         client: &mut Client,
+        whole: Handover,
         keys: &[&[u8]],
         firsts: &[usize],
         mut plan: impl FnMut(&mut Client, &Sighting, &[usize]) -> Result<Plan>,
@@ -58,10 +59,11 @@ impl KeyedTable {
         let mut fates = vec![None; keys.len()];
         let distinct = Vec::from_iter((0..keys.len()).filter(|&key| firsts[key] == key));
         for batch in distinct.chunks(BATCH_KEYS) {
-            // A pause counts from here, so that no key of the batch appears long after one began.
+            // The batch's updates answer for any stop from here on, and the check for all earlier ones.
             let work = client.take_on();
             client.count_calls_from(Some(work.handover()));
-            let result = self.settle(client, keys, batch.to_vec(), &mut fates, &mut plan);
+            let result = (client.check_for_pause(whole))
+                .and_then(|()| self.settle(client, keys, batch.to_vec(), &mut fates, &mut plan));
             client.count_calls_from(None);
             let has_changed = || fates.iter().flatten().any(|&(_, is_changed)| is_changed);
             match result {

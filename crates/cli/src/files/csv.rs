@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use csv::QuoteStyle;
 use farline::Schema;
-use farline_files::{Line, Lines, MarkEvidence, Splitter};
+use farline_files::{BadQuote, Line, Lines, MarkEvidence, Splitter};
 
 use super::csv_dialect::Dialect;
 use super::placing::Placing;
@@ -65,8 +65,11 @@ impl Reader {
                 }
                 piece.resize(start + row_bytes, 0);
                 if let Err(error) = dialect.parse(row, &mut piece[start..]) {
-                    // Files that were joined repeat their header.
                     piece.truncate(start);
+                    if row.may_go_on() {
+                        return Err(error.context(BadQuote::Open));
+                    }
+                    // Files that were joined repeat their header.
                     ensure!(dialect.take_header(row, wanted), error);
                     return placing.end_section(std::mem::take(&mut rows_in_section));
                 }

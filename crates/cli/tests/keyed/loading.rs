@@ -124,6 +124,24 @@ fn only_the_keys_place_the_rows_and_every_option_that_is_advised_works() {
 }
 
 #[test]
+fn a_backslash_before_a_quote_is_an_escape_only_if_that_makes_a_row() {
+    let (sandbox, cluster) = (Sandbox::new(), common::cluster(Disorder::Mild));
+    let (farline, client) = (commands(&sandbox, &cluster), &mut common::connect(&cluster));
+    let schema = Schema::new().plain("value", Type::U64);
+    let [table, copy] =
+        ["table", "copy"].map(|name| KeyedTable::create(client, name, Type::Bytes(16), &schema).unwrap());
+    let names = ["a\\\"\nb", "\\\"\n\\\"\n", "c\\\",\nd", "5\""];
+    table.insert(client, &names[..3], None).unwrap();
+    // The last row is as R writes it.
+    fs::write(sandbox.path("all.csv"), succeed(&mut farline("export table -")) + "\"5\\\"\",1\n").unwrap();
+    succeed(&mut farline("load copy all.csv"));
+    assert_eq!(
+        (copy.find(client, &names).unwrap(), copy.count(client).unwrap()),
+        ((0..4).map(Some).collect(), 4)
+    );
+}
+
+#[test]
 fn the_widest_table_loads_its_own_export() {
     let (sandbox, cluster) = (Sandbox::new(), common::cluster(Disorder::Mild));
     let (farline, client) = (commands(&sandbox, &cluster), &mut common::connect(&cluster));

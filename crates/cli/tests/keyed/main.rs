@@ -9,6 +9,7 @@ mod faults;
 mod history;
 mod lifetimes;
 mod loading;
+mod pauses;
 mod released;
 mod wholeness;
 
