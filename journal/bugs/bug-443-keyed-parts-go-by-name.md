@@ -3,7 +3,7 @@
 Found by a tester of the clients, and by one who did a lab's daily work.
 
 **How it showed.** Creating `events` dropped a user's table `events/index@1799593509428871`. After `fresh` had been renamed, its parts looked like leftovers, and a drop of one dropped the live table.
-In C, a rename of the records left a keyed table that could not be opened.
+In C, a rename of the records left a keyed table that could not be opened, as a second tester of the clients showed.
 
 **Cause.** Only the ends of their names tied the parts to the head. A creation dropped whatever had such a name and no head, and a rename changed one name of four.
 
