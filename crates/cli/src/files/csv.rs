@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use csv::QuoteStyle;
 use farline::Schema;
-use farline_files::{Line, Lines, MarkEvidence, Splitter};
+use farline_files::{BadQuote, Line, Lines, MarkEvidence, Splitter};
 
 use super::csv_dialect::Dialect;
 use super::placing::Placing;
@@ -65,8 +65,11 @@ impl Reader {
                 }
                 piece.resize(start + row_bytes, 0);
                 if let Err(error) = dialect.parse(row, &mut piece[start..]) {
-                    // Files that were joined repeat their header.
                     piece.truncate(start);
+                    if row.may_go_on() {
+                        return Err(error.context(BadQuote::Open));
+                    }
+                    // Files that were joined repeat their header.
                     ensure!(dialect.take_header(row, wanted), error);
                     return placing.end_section(std::mem::take(&mut rows_in_section));
                 }
@@ -139,14 +142,14 @@ fn write_rows(
 impl super::Writer for Writer {
     fn write(&mut self, records: &[u8]) -> Result<()> {
         let mut text = String::new();
-        // Only quotes keep the blanks around a name, and tell it from a missing value.
-        let quotes = if self.columns[0].is_name { QuoteStyle::NonNumeric } else { QuoteStyle::Necessary };
+        // Only quotes keep the blanks around a name, and tell it from a missing value. The library would leave `NaN` bare.
+        let quotes = if self.columns[0].is_name { QuoteStyle::Never } else { QuoteStyle::Necessary };
         write_rows(&mut self.file, quotes, |writer| {
             for record in records.chunks(self.record_bytes) {
                 for Column { kind, range, is_name, .. } in &self.columns {
                     text.clear();
                     match is_name {
-                        true => text += names::to_text(&record[range.clone()])?,
+                        true => names::write_text(&record[range.clone()], &mut text)?,
                         false => value::write(*kind, &record[range.clone()], &mut text),
                     }
                     writer.write_field(&text)?;
