@@ -34,8 +34,21 @@ impl Findings<'_> {
             Order { without, is_empty: true, ..plain },
         ];
         let way = orders.iter().find_map(|order| Some((order, self.verdict(Some(order)).ok()?)));
+        if let Some((order, _)) = way.as_ref().filter(|(order, _)| order.is_empty)
+            && let Err(refusal) =
+                self.verdict(Some(&Order { is_empty: false, is_forced: true, ..(*order).clone() }))
+            && !reason.contains(&refusal)
+        {
+            reason += &format!("; no order can keep the tables, since {refusal}");
+        }
         let are_logs_away = !missing.is_empty() || (receipt.is_none() && self.stored.awaits_redo_logs());
         let is_last_resort = |verdict: &Verdict| match verdict.state {
+            // A disk that is away, or that has failed to read, may still have what is claimed.
+            state
+                if state.map(|it| it.1) < verdict.receipt.claim.cut && verdict.later_checkpoint.is_none() =>
+            {
+                true
+            }
             Some(_) => !verdict.is_proven && !verdict.outsiders.is_empty(),
             None => {
                 are_logs_away

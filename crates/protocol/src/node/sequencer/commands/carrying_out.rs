@@ -112,6 +112,8 @@ impl Commands {
             }
             Command::Create(_)
             | Command::Grow(..)
+            | Command::CreateAll(_)
+            | Command::GrowAll(_)
             | Command::Rename(..)
             | Command::Install { .. }
             | Command::Drop(_)
