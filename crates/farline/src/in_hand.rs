@@ -1,9 +1,9 @@
 //! Work that a program has taken on before it submits the updates: a transaction, a load, or a call that waits for a
 //! shared client. A stop counts from the moment of that *handover*.
 
-use crate::Client;
 use crate::attendant::Attendant;
 use crate::stops::is_brief;
+use crate::{Client, Error, Result};
 use farline_protocol::Time;
 use farline_protocol::timing::{HARMLESS_PAUSE, READY_AGE_MAX};
 use std::sync::Arc;
@@ -119,6 +119,13 @@ impl Client {
         let mut work = InHand::under(self.connection.attendant());
         work.handover.at = self.call_began.unwrap_or(work.handover.at);
         work
+    }
+
+    /// For the command: fails as the updates of work with this `handover` would, if the process has been paused since.
+    #[doc(hidden)]
+    pub fn check_for_pause(&mut self, handover: Handover) -> Result<()> {
+        let driver = self.connection.driver_at(self.connection.now());
+        if driver.admits(handover) { Ok(()) } else { Err(Error::Paused) }
     }
 
     /// For the bindings: the work of the following calls counts as handed over with `work`, which must outlast them.

@@ -8,7 +8,7 @@ pub use crate::random::draw as draw_random;
 use crate::{Client, Error, Options, Result, Table};
 use farline_config::{ClusterName, ConfigStore};
 use farline_protocol::client::Token;
-use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
+use farline_protocol::wire::message::{ClientMetadata, Command, Rejection, Request, Response};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -81,6 +81,13 @@ impl Client {
     pub(crate) fn tables_in(&mut self, response: Response) -> Result<Vec<Table>> {
         let Response::Described(description) = response else { return Err(Error::unexpected(response)) };
         let history = description.map.history;
+        // Only a description is given to a client of another history, and that is how it may first learn of one.
+        if self.connection.description.as_ref().is_some_and(|own| own.map.history != history) {
+            self.poll(Duration::ZERO);
+            if let Some(lost) = self.connection.driver().engine.went_back() {
+                return Err(Error::WentBack { lost });
+            }
+        }
         let tables: Vec<_> = description.tables.into_iter().map(|it| Table(it, history)).collect();
         let known = tables.iter().map(|table| (table.shape().table, table.clone()));
         self.connection.driver().results.known_tables.extend(known);
@@ -117,6 +124,10 @@ impl Rpc for Client {
 
     fn command(&mut self, command: Command) -> Result<Vec<Table>> {
         let response = self.ask(None, &Request::Command(command))?;
+        // Such a refusal shows the tables, and `WentBack` counts only those that a description has shown.
+        if matches!(response, Response::Rejected(Rejection::TableExists(_) | Rejection::TooLarge(_))) {
+            self.tables()?;
+        }
         self.tables_in(response)
     }
 

@@ -2,6 +2,7 @@
 
 use crate::results::Results;
 use crate::{Client, Error, Outcome, Result, UpdateId};
+use farline_protocol::wire::message::WENT_BACK;
 
 /// How the other steps of a call have ended, if it takes several.
 #[doc(hidden)]
@@ -25,6 +26,7 @@ impl Client {
     ///
     /// For a call of many steps, such as a load, it speaks of the whole, and fails with [`Error::Partial`] if only a
     /// part has happened. After any answer but `Unknown`, no more of the call happens.
+    /// Once the cluster has [gone back](Error::WentBack), nobody can say any more, and that `Unknown` names no update.
     pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
         let (deadline, update) = (self.call_deadline(), self.late_answers.latest(update));
         loop {
@@ -32,14 +34,15 @@ impl Client {
             if let Some(outcome) = outcome {
                 return self.until(deadline).interpret(update, outcome);
             }
-            if let Some(lost) = self.connection.driver().engine.went_back() {
-                return Err(Error::WentBack { lost });
+            if self.connection.driver().engine.went_back().is_some() {
+                let reason = format!("{WENT_BACK}, so only the records can tell");
+                return Err(Error::Unknown { reason, update: None });
             }
             let left = self.connection.time_until(deadline);
             if left.is_zero() || self.connection.is_interrupted() {
                 return Err(Error::undecided(update));
             }
-            self.connection.poll(left, |_| false);
+            self.connection.poll(left, |driver| driver.engine.went_back().is_some());
         }
     }
 
@@ -47,7 +50,8 @@ impl Client {
     #[doc(hidden)]
     pub fn is_decided(&mut self, update: UpdateId) -> bool {
         let update = self.late_answers.latest(update);
-        self.filed().results.is_decided(update)
+        let driver = self.filed();
+        driver.results.is_decided(update) || driver.engine.went_back().is_some()
     }
 
     /// Turns the `error` of one step into that of the whole call. The step may itself be a call of many.

@@ -36,6 +36,8 @@ pub enum News {
     Refused(String),
     /// The group has ended, or has gone on without it for good.
     Failed(String),
+    /// The cluster has gone on without its history.
+    WentBack,
 }
 
 #[derive(Default)]
@@ -269,6 +271,7 @@ impl<'a> Member<'a> {
                 {
                     return News::Failed(format!("group {:?} has been removed", self.tables.name));
                 }
+                Err(Error::WentBack { .. }) => return News::WentBack,
                 Err(
                     error @ (Error::TooLarge(_)
                     | Error::Invalid(_)

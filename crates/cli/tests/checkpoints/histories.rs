@@ -40,9 +40,11 @@ fn a_client_and_its_handles_from_before_a_repair_are_refused_and_change_nothing(
     let mut set = Update::new();
     set.set(0, label, 7);
     let (snapshot, pieces) = (old.snapshot().unwrap(), old.split(&set).unwrap());
+    let mut idle = lab.client();
     repair(&lab);
 
-    assert!(old.drop_table(&table).unwrap_err().to_string().contains("repaired"));
+    assert!(matches!(idle.open_table("t"), Err(Error::WentBack { lost: true })));
+    assert!(matches!(old.drop_table(&table), Err(Error::WentBack { lost: true })));
     assert!(matches!(old.update(set.clone()), Err(Error::WentBack { lost: true })));
     assert!(matches!(old.read(&table, &[0]), Err(Error::WentBack { lost: true })));
 

@@ -171,7 +171,7 @@ impl ClientEngine {
 
     /// Lets an engine that has neither read nor written take its view from another cluster than it has so far.
     pub fn forget_cluster(&mut self) {
-        (self.view, self.shared.seen) = (None, Default::default());
+        (self.view, self.shared.seen, self.parting.since) = (None, Default::default(), None);
         self.shared.obstacle = None;
         self.rpcs.first_contact = Default::default();
         self.writer.hidden_pauses = Default::default();
@@ -188,7 +188,7 @@ impl ClientEngine {
     /// P15: once the cluster has gone on in another history, whether that may lack anything that this client has seen.
     #[inline]
     pub fn went_back(&self) -> Option<bool> {
-        self.parting.has_lost(self.shared.seen, self.view.as_ref())
+        self.parting.has_lost(self.shared.seen)
     }
 
     /// Whether it has asked for the view in vain for a while. The nodes that did answer may have been left behind.
@@ -650,6 +650,7 @@ impl ClientEngine {
             return self.parting.note_other_history();
         }
         self.shared.see(metadata.last_table_change);
+        self.parting.note_view(&metadata);
         self.rpcs.first_contact.expect(metadata.map.cluster);
         self.rpcs.first_contact.is_over = true;
         self.rpcs.crowd.iter_mut().for_each(|crowd| crowd.leave(old, self.shared.now));

@@ -6,9 +6,10 @@
 use super::context::{Shared, View, purpose};
 use crate::Time;
 use crate::model::ids::CutNumber;
+use crate::model::job::RestoreCommand;
 use crate::model::reach::Origin;
 use crate::timing::RETRY_INTERVAL_MAX;
-use crate::wire::message::{self, Request, Response};
+use crate::wire::message::{self, ClientMetadata, Request, Response};
 use crate::wire::tags;
 use farline_verbs::{Fault, Outbox};
 use std::net::SocketAddr;
@@ -18,11 +19,19 @@ pub struct Parting {
     /// The other cluster that the configuration store names.
     pub successor: Option<u64>,
     next_question: Time,
+    /// How often the tables had changed when the client was first shown one that is whole.
+    pub since: Option<u64>,
     /// The last cut that the cluster has kept, if it knows of any, once it is known to have gone on.
     kept: Option<Option<CutNumber>>,
 }
 
 impl Parting {
+    pub fn note_view(&mut self, view: &ClientMetadata) {
+        let is_any_whole =
+            || view.tables.iter().any(|it| RestoreCommand::attempt_of(&it.spec.name).is_none());
+        self.since = self.since.or_else(|| is_any_whole().then_some(view.version.1));
+    }
+
     /// A repair abandons whatever some nodes had gone on to do, and nobody knows where they parted.
     pub fn note_other_history(&mut self) {
         self.kept = Some(None);
@@ -30,9 +39,8 @@ impl Parting {
 
     /// Once the cluster has gone on: whether it may lack anything that the client has `seen`.
     #[inline]
-    pub fn has_lost(&self, seen: CutNumber, view: Option<&View>) -> Option<bool> {
-        let had_tables = || view.is_some_and(|view| !view.metadata.tables.is_empty());
-        Some(self.kept?.map_or_else(had_tables, |kept| seen > kept))
+    pub fn has_lost(&self, seen: CutNumber) -> Option<bool> {
+        Some(self.kept?.map_or(self.since.is_some(), |kept| seen > kept))
     }
 
     /// Asks one of the nodes at these `addresses`, if that is due.
@@ -41,7 +49,8 @@ impl Parting {
             self.next_question = shared.now + RETRY_INTERVAL_MAX;
             let peer = outbox.peer(addresses[shared.random.usize(..addresses.len())]);
             let own = Origin { cluster: view.map().cluster, history: view.map().history };
-            outbox.rpc(peer, tags::tag(purpose::PARTING, 0, 0), &message::encode(&Request::Kept(own)));
+            let question = Request::Kept(own, self.since.unwrap_or(view.metadata.version.1));
+            outbox.rpc(peer, tags::tag(purpose::PARTING, 0, 0), &message::encode(&question));
         }
     }
 

@@ -398,10 +398,11 @@ impl Rpcs {
             .for_each(|pending| pending.serial = None);
     }
 
-    /// P15: ends the questions. Whether an order has been carried out is unknown, so those are left to expire.
+    /// P15: ends the questions. An order that has gone with a ticket may have been carried out, and is left to expire.
     pub fn end_questions(&mut self, shared: &mut Shared, failure: &Failure) {
-        let is_order = |it: &PendingRpc| it.fence.is_some() || it.node.is_some();
-        for pending in self.pending.extract_if(.., |it| !is_order(it)) {
+        let is_in_doubt =
+            |it: &PendingRpc| it.fence.is_some_and(|fence| fence.sent_after.is_some()) || it.node.is_some();
+        for pending in self.pending.extract_if(.., |it| !is_in_doubt(it)) {
             shared.done.push_back(Done::Asked(pending.token, Err(failure.clone())));
         }
     }

@@ -77,10 +77,11 @@ impl StateId {
         (self.history ^ number).trailing_zeros() >= CLUSTER_BITS
     }
 
-    /// Whether it is of that history too. A cluster that has changed its tables very often before a restore is not recognised.
-    pub(crate) fn is_of(self, Origin { cluster, history }: Origin) -> bool {
-        self.is_of_cluster(cluster)
-            && (self.history ^ StateId::history_of(cluster, history, 0)) >> CLUSTER_BITS < 1 << 12
+    /// Whether it is of that history too, and follows no restore that began after so many `table_changes`.
+    /// A cluster that has changed its tables very often before a restore is not recognised.
+    pub(crate) fn is_of(self, Origin { cluster, history }: Origin, table_changes: u64) -> bool {
+        let restore_began = (self.history ^ StateId::history_of(cluster, history, 0)) >> CLUSTER_BITS;
+        self.is_of_cluster(cluster) && restore_began < 1 << 12 && restore_began <= table_changes
     }
 
     /// Whether it can have come no later than another state of its cluster. An epoch that makes no cuts may have several

@@ -479,7 +479,7 @@ impl Node {
                 self.reconfig.receipts.waiters.add(shared.now, rpc, origin, cut);
                 return Ok(None);
             }
-            Request::Kept(origin) => durability::tell_kept(shared, replica, origin),
+            Request::Kept(origin, since) => durability::tell_kept(shared, replica, origin, since),
             Request::Summons(summons) => self.reconfig.summoned(shared, replica, outbox, *summons)?,
             Request::Recover(order) => self.reconfig.comeback.take_order(shared, order),
             Request::Unreachable(members) => {

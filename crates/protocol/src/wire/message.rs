@@ -212,7 +212,8 @@ pub enum Request {
     /// P9, to the sequencer: whether this cut is durable. If not, it waits a little for that.
     AwaitDurable(Origin, CutNumber),
     /// P15, from a client that has been left behind: how much of its history the node's cluster has kept.
-    Kept(Origin),
+    /// With it goes the count of changes to the tables from which on the client has watched them.
+    Kept(Origin, u64),
     /// From the leader of a recovery.
     Summons(Box<Summons>),
     /// From an operator: how the cluster stands with coming back from its disks, after taking any order.

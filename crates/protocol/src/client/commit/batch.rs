@@ -222,6 +222,7 @@ impl Batch {
                     continue;
                 };
                 if is_sure(ground) {
+                    shared.see(ground);
                     column.report(shared, token, Outcome::Refused { condition: condition as usize });
                     column.drop_row(number);
                 } else {

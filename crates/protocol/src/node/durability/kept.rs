@@ -2,31 +2,28 @@
 
 use crate::model::ids::CutNumber;
 use crate::model::job::RECORDS_ARE_DUE;
-use crate::model::job::StateId;
 use crate::model::metadata::Metadata;
 use crate::model::reach::Origin;
 use crate::node::context::Shared;
 use crate::node::replica::Replica;
 use crate::wire::message::{MAP_IS_CHANGING, Response};
 
-pub fn tell_kept(shared: &Shared, replica: &Replica, asked: Origin) -> Response {
+/// The client has watched the tables `since` they had changed so often.
+pub fn tell_kept(shared: &Shared, replica: &Replica, asked: Origin, since: u64) -> Response {
     let Some((map, metadata)) = replica.map().zip(replica.metadata()) else {
         return Response::NotNow(MAP_IS_CHANGING.into());
     };
     if metadata.is_restoring() || (shared.is_for_restore && metadata.table_changes == 0) {
         return Response::NotNow(RECORDS_ARE_DUE.into());
     }
-    // A checkpoint that was taken after the last restore has only been named by a recovery, which has kept more.
-    let began = metadata.last_restore.as_ref().map_or(0, |it| it.began);
-    let is_only_named = |state: &StateId| {
-        recovered(metadata, asked).is_some()
-            && state.history == StateId::history_of(asked.cluster, asked.history, began)
-    };
-    let restored = metadata
-        .restored_from
-        .filter(|state| state.is_of(asked) && !is_only_named(state))
-        .map(|state| state.cut);
-    Response::Kept(map.cluster, recovered(metadata, asked).into_iter().chain(restored).min())
+    let (recovered, last_restore) = (recovered(metadata, asked), metadata.last_restore.as_deref());
+    // Cuts go on through a restore, so one that the client has outlived leaves it only what that checkpoint has.
+    let kept = recovered.filter(|_| last_restore.is_none_or(|it| it.began <= since)).or_else(|| {
+        let is_whole = last_restore.is_none_or(|it| it.is_finished) && map.losses.is_empty();
+        let restored = metadata.restored_from.filter(|state| is_whole && state.is_of(asked, since))?;
+        Some(restored.cut.min(recovered.unwrap_or(CutNumber::END)))
+    });
+    Response::Kept(map.cluster, kept)
 }
 
 /// It knows only if every later history has begun with a recovery. A salvage gives up records of any age, and after a
