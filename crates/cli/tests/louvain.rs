@@ -13,8 +13,14 @@ mod earlier;
 mod endings;
 #[path = "louvain/given_input.rs"]
 mod given_input;
+#[path = "louvain/into.rs"]
+mod into;
+#[path = "common/machines.rs"]
+mod machines;
 #[path = "louvain/misreadings.rs"]
 mod misreadings;
+#[path = "louvain/power_cuts.rs"]
+mod power_cuts;
 #[path = "louvain/publishing.rs"]
 mod publishing;
 #[path = "louvain/released.rs"]

@@ -70,7 +70,7 @@ fn a_run_leaves_its_communities_in_a_keyed_table() {
     fail(&mut run("a.b.other"), "no field");
     fail(&mut run("absent.label"), "no table");
     assert!(!sandbox.path("out.txt").exists(), "those are refused before the run");
-    common::fail_midway(&mut run("short.label"), "\"ann lee\" has 7 bytes");
+    fail(&mut run("short.label"), "\"ann lee\" has 7 bytes");
     succeed(&mut run("a.b.label"));
 
     let lines = fs::read_to_string(sandbox.path("out.txt")).unwrap();

@@ -170,3 +170,20 @@ fn small_components_beside_a_large_one_are_not_cut_up() {
         10
     );
 }
+
+#[test]
+fn nor_are_they_beside_one_so_large_that_levels_end_by_their_cost() {
+    const LARGE: u32 = 400_000;
+    let scene = Scene::new();
+    let writing = format!("louvain --vertices {LARGE} --edges 8500000 --seed 1 --write-graph graph");
+    super::common::succeed(&mut scene.sandbox.farline(&writing));
+    let chains = (LARGE..LARGE + 400).filter(|vertex| vertex % 40 < 39);
+    let chains = String::from_iter(chains.map(|vertex| format!("{vertex} {}\n", vertex + 1)));
+    scene.write("graph", &(scene.read("graph") + &chains));
+    super::succeed(scene.start("louvain graph --workers 2 --out out"));
+    let output = scene.read("out");
+    let found = super::communities(&output);
+    let chains =
+        std::collections::HashSet::<&str>::from_iter((LARGE..LARGE + 400).map(|it| found[&*it.to_string()]));
+    assert_eq!(chains.len(), 10);
+}

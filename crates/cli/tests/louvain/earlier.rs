@@ -128,3 +128,48 @@ fn a_run_is_not_resumed_from_another_result() {
     let found = modularity(scene.start(&format!("{command} --from earlier")));
     assert_steady(&scene, &graph, found, &scene.read("out"));
 }
+
+#[test]
+fn a_new_community_takes_no_number_that_an_older_file_has() {
+    let scene = Scene::new();
+    scene.write("out", "a0 0\n");
+    for (names, name, number) in [("ab", "b0", "1"), ("a", "a0", "0"), ("a", "a0", "0"), ("ac", "c0", "2")] {
+        scene.write("graph", &super::into::triangles(names));
+        succeed(scene.start("leiden graph --workers 2 --from out --out out"));
+        assert_eq!(communities(&scene.read("out"))[name], number);
+    }
+    assert_eq!(scene.sandbox.files().len(), 2, "the last result has the highest number, and needs no note");
+}
+
+#[test]
+fn leiden_divides_a_community_that_is_still_connected() {
+    let scene = Scene::new();
+    let cliques = (0..160).flat_map(|one| (one / 20 * 20..one).map(move |other| (one, other)));
+    let edges = cliques.chain((0..8).map(|it| (20 * it, (20 * it + 21) % 160)));
+    scene.write("graph", &String::from_iter(edges.map(|(one, other)| format!("{one} {other}\n"))));
+    for size in [40, 160] {
+        scene.write("out", &String::from_iter((0..160).map(|it| format!("{it} {}\n", it / size))));
+        succeed(scene.start("leiden graph --workers 2 --from out --out out"));
+        let output = scene.read("out");
+        let found = communities(&output);
+        let community = |vertex: u32| found[&*vertex.to_string()];
+        assert!(
+            (0..160).all(
+                |it| (0..160).all(|other| (community(it) == community(other)) == (it / 20 == other / 20))
+            )
+        );
+    }
+}
+
+#[test]
+fn from_a_result_that_does_not_fit_leiden_does_as_well_as_afresh() {
+    let scene = Scene::new();
+    // So sparse a graph has many moves that gain little.
+    let mut random = fastrand::Rng::with_seed(1);
+    let edge = |_| format!("{} {}\n", random.u32(..3000), random.u32(..3000));
+    scene.write("graph", &String::from_iter((0..15_000).map(edge)));
+    scene.write("one", &String::from_iter((0..3000).map(|it| format!("{it} 0\n"))));
+    let run = |from| modularity(scene.start(&format!("leiden graph --workers 1 --seed 1 --json{from}")));
+    let (afresh, warm) = (run(""), run(" --from one"));
+    assert!(warm > afresh - 0.01, "{warm} against {afresh}");
+}

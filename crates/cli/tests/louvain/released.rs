@@ -93,3 +93,21 @@ fn a_run_that_took_its_names_for_numbers_is_resumed_only_so() {
     fail(scene.start("louvain graph --workers 1 --literal-names"), "was begun without --literal-names");
     assert!(succeed(scene.start("louvain graph --workers 1")).contains("6 vertices"));
 }
+
+/// A release refuses any format that it does not know. The charter's text begins with a byte for `Some`, and then has that.
+#[test]
+fn a_run_of_an_earlier_format_gets_this_one_as_it_is_resumed() {
+    let (scene, kept) =
+        (Scene::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/louvain/format-2/misread"));
+    common::succeed(scene.command(&restoring(Path::new(kept))).arg(Path::new(kept).join("disk")));
+    std::os::unix::fs::symlink(kept, scene.sandbox.path("misread")).unwrap();
+    let client = &mut common::connect(&scene.cluster);
+    let table = client.open_table("job-right/run").unwrap();
+    let mut format = || client.read(&table, &[0]).unwrap().bytes(0)[size_of::<u64>() + 1];
+    assert_eq!(format(), 2);
+    let mut run = scene.start_stepped("louvain misread/right --run right --workers 2");
+    let held = run.next_report();
+    assert_eq!(format(), 3);
+    drop(held);
+    succeed(run.set_free());
+}

@@ -204,6 +204,20 @@ impl Block {
         Some(Choice { community: self.communities.keys()[choice.community as usize], ..choice })
     }
 
+    /// A vertex that fits nowhere had better leave for the community of its own number, if that is empty. No other vertex
+    /// chooses that one. If its total has not been read, the next read will fetch it.
+    pub fn or_alone(&mut self, visit: &Visit, share: &Share, choice: Choice) -> Option<Choice> {
+        if choice.score >= 0.0 {
+            return Some(choice);
+        }
+        let own = self.communities.number(visit.vertex);
+        self.totals.values.resize(self.communities.keys().len(), UNASKED);
+        self.sums.resize(self.sums.len().max(self.communities.keys().len()), 0);
+        let gain = choice.gain - share.scale.reward(choice.score);
+        let alone = Choice { community: visit.vertex, weight: 0, gain, lead: 0.0, score: 0.0 };
+        Some(if self.totals.get(own as u32)? == 0 { alone } else { choice })
+    }
+
     /// Moves a vertex between communities whose totals have been read. Later visits see it.
     pub fn commit_move(&mut self, visit: &Visit, degree: u64, to: u32) {
         self.totals.values[self.memberships[self.rows[visit.row_start] as usize] as usize] -= degree as i64;
@@ -231,7 +245,7 @@ impl Block {
     }
 
     fn number_all_communities(&mut self) {
-        let Self { places, communities, marks, memberships, .. } = self;
+        let Self { places, communities, marks, memberships, visits, .. } = self;
         if self.fetch.total {
             // The totals so far are those of the places, and a vertex that is alone has its own as its label.
             std::mem::swap(places, communities);
@@ -240,7 +254,8 @@ impl Block {
                 (if is_own { place } else { communities.number(marks.label) }) as u32
             }));
         } else {
-            communities.reset(marks.len());
+            // A visit may name one more, to go alone.
+            communities.reset(marks.len() + visits.len());
             memberships.extend(marks.iter().map(|marks| communities.number(marks.label) as u32));
         }
         self.totals.values.resize(communities.keys().len(), UNASKED);

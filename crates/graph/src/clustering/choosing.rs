@@ -15,6 +15,8 @@ pub struct Choice {
     pub gain: f64,
     /// The least by which its score exceeds any other's, as a weight.
     pub lead: f64,
+    /// By how much its weight exceeds what chance would give. It is zero for a vertex that is alone.
+    pub score: f64,
 }
 
 /// Of the communities in `tally`, each with the weight of the links to it, the one that adds most to the modularity. The vertex's
@@ -67,7 +69,13 @@ pub fn choose(
         }
     }
     let lead = best.2 - if best.1 == heaviest { second } else { heaviest } as f64;
-    Some(Choice { community: best.0, weight: best.1, gain: scale.reward(best.2 - staying), lead })
+    Some(Choice {
+        community: best.0,
+        weight: best.1,
+        gain: scale.reward(best.2 - staying),
+        lead,
+        score: best.2,
+    })
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@
 //! | `state`, `stages` | where a run stands, and each step from there |
 //! | `moving`, `choosing`, `calls` | sweeps of visits and moves, where a vertex goes, and who is visited next |
 //! | `refining`, `grouping`, `contracting` | from one level to the next, and back |
+//! | `pieces` | whether a small component needs another level |
 //! | `splitting`, `forest`, `connecting` | the last step, which leaves every community connected |
 //! | `hierarchy` | the result |
 //! | `block` | the pipelined reads and updates of visits |
@@ -31,6 +32,7 @@ pub mod level;
 mod moving;
 mod numbering;
 pub mod owners;
+mod pieces;
 mod refining;
 pub mod share;
 mod splitting;

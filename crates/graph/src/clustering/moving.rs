@@ -56,6 +56,8 @@ pub struct Pace {
     pub graph_edges: u64,
     pub level_edges: u64,
     pub toll: Toll,
+    /// Whether a vertex may leave for an empty community, which divides its own.
+    pub divides: bool,
 }
 
 impl Pace {
@@ -358,10 +360,11 @@ impl Mover {
         }
         if lead <= 0.0 {
             let near_tie = if self.start == Start::LargeGraph { NEAR_TIE } else { 0.0 };
-            let Some(choice) = block.choose(visit, share, Bias { near_tie, ..Bias::NONE }, |_, _| true)
-            else {
-                return VisitState::Waiting;
-            };
+            let mut choice = block.choose(visit, share, Bias { near_tie, ..Bias::NONE }, |_, _| true);
+            if self.pace.divides {
+                choice = choice.and_then(|it| block.or_alone(visit, share, it));
+            }
+            let Some(choice) = choice else { return VisitState::Waiting };
             if choice.community == from || choice.gain >= share.scale.reward(toll) {
                 (to, gain, lead, inside) = (choice.community, choice.gain, choice.lead, choice.weight);
             }

@@ -14,16 +14,17 @@ use super::owners::{Owners, Shape};
 use super::share::Scale;
 use super::splitting::Split;
 use super::state::{Outline, Stage, State};
-use super::{connecting, contracting, grouping, refining, splitting};
+use super::{connecting, contracting, grouping, pieces, refining, splitting};
 use crate::balancing::Loans;
 use crate::crew::Crew;
-use crate::earlier::Toll;
+use crate::earlier::{Earlier, Toll};
 use crate::{Method, earlier};
 
 /// Two sums for one modularity differ by less than this.
 const ROUNDING: f64 = 1e-10;
 /// Edges between unrelated communities stay on every level, and each level costs by its edges. So in a large graph, one that
-/// has gained less than this share of the modularity, times its share of the graph's edges, is Louvain's last.
+/// has gained less than this share of the modularity, times its share of the graph's edges, is Louvain's last,
+/// unless it leaves a small component in pieces.
 /// In a smaller graph, the last is one on which nothing has merged.
 const LEVEL_YIELD_MIN: f64 = 0.05;
 /// The move of a lighter vertex changes another's score by less than this share of its degree.
@@ -93,6 +94,7 @@ impl Step<'_, '_> {
                 self.crew.lap("handing the labels down");
                 Ok(Stage::Settle { is_inherited: true })
             }
+            Stage::Review => self.review(),
             Stage::Connect => self.finish(),
             Stage::Input | Stage::Output | Stage::Done(_) => unreachable!("it is no stage of the algorithm"),
         }
@@ -123,6 +125,11 @@ impl Step<'_, '_> {
         self.depth() == 0 && self.state.earlier.is_some()
     }
 
+    /// The earlier result, while a move out of its communities costs a toll.
+    fn protected(&self) -> Option<Earlier> {
+        self.state.earlier.filter(|_| !self.state.is_toll_lifted)
+    }
+
     fn pace(&self) -> Pace {
         let seed = fastrand::Rng::with_seed(self.seed ^ self.number << 32).u64(..);
         Pace {
@@ -130,10 +137,8 @@ impl Step<'_, '_> {
             caution: self.state.caution,
             is_repeatable: self.is_repeatable,
             graph_edges: self.state.graph.edges,
-            toll: self
-                .state
-                .earlier
-                .map_or(Toll::default(), |it| Toll::of(it, self.state.graph, self.depth())),
+            toll: self.protected().map_or(Toll::default(), |it| Toll::of(it, self.state.graph, self.depth())),
+            divides: self.method == Method::Leiden,
             level_edges: self.state.levels[self.depth()].edges,
         }
     }
@@ -296,7 +301,9 @@ impl Step<'_, '_> {
             }
             self.state.summary.modularity = modularity;
             // Lost workers may have gained more.
-            if modularity - outline.modularity < due {
+            if modularity - outline.modularity < due
+                && !pieces::are_left(self.crew, &level, self.memory.ladder.top(), self.state.graph)?
+            {
                 return Ok(self.turn_back());
             }
         }
@@ -396,8 +403,21 @@ impl Step<'_, '_> {
             && gain > PASS_GAIN_MIN * modularity
         {
             true => Stage::Contract { gain: 0.0 },
+            false if self.method == Method::Leiden && self.protected().is_some() => Stage::Review,
             false => Stage::Connect,
         }
+    }
+
+    fn review(&mut self) -> Result<Stage> {
+        let earlier = self.protected().expect("only such a run is reviewed");
+        let (level, owners) = (self.level()?, &self.memory.ladder.top().owners);
+        let entries = level.read(self.crew, Fetch::LABELS, owners.vertices())?;
+        let labels = Vec::from_iter(entries.into_iter().map(|entry| entry.label));
+        if Toll::is_worthwhile(earlier, earlier::count_moved(self.crew, owners, earlier, &labels)?) {
+            return Ok(Stage::Connect);
+        }
+        (self.state.is_toll_lifted, self.state.passes) = (true, 0);
+        Ok(Stage::Contract { gain: 0.0 })
     }
 
     fn finish(&mut self) -> Result<Stage> {

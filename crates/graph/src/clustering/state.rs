@@ -35,6 +35,8 @@ pub enum Stage {
     Output,
     /// The files that this generation has written are in place.
     Done(u32),
+    /// See whether so much of the earlier result has been given up that the rest is not worth a toll.
+    Review,
 }
 
 /// What every worker knows of a level.
@@ -69,11 +71,15 @@ pub struct State {
     pub has_literal_names: bool,
     /// The result that the run starts from.
     pub earlier: Option<Earlier>,
+    /// Whether some name is kept otherwise than the files spell it, as `2` is for `2.0`.
+    pub is_respelt: bool,
+    /// Whether vertices leave their earlier communities for any gain.
+    pub is_toll_lifted: bool,
 }
 
 impl State {
-    /// The last three fields are zero where they were not written.
+    /// The last five fields are zero where they were not written.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; 3]].concat())
+        postcard::from_bytes(&[bytes, &[0; 5]].concat())
     }
 }

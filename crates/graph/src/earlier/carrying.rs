@@ -57,6 +57,12 @@ pub fn last_numbers(crew: &mut Crew, owners: &Owners, earlier: Earlier, labels: 
     Ok(labels.iter().map(|label| numbers[label]).collect())
 }
 
+/// How many of all workers' old vertices would get another number than they had, if these `labels` were the last.
+pub fn count_moved(crew: &mut Crew, owners: &Owners, earlier: Earlier, labels: &[u32]) -> Result<u64> {
+    let pairs = numbers(crew, owners)?.into_iter().zip(last_numbers(crew, owners, earlier, labels)?);
+    crew.sum(pairs.filter(|&(before, after)| before.is_some_and(|it| it != after)).count() as u64)
+}
+
 /// A vertex, whose owner hears all that concerns this number.
 fn meeting_place(owners: &Owners, number: u64) -> u32 {
     (XxHash3_64::oneshot(&number.to_le_bytes()) % u64::from(owners.shape.vertices)) as u32

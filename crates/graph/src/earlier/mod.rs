@@ -7,11 +7,13 @@
 //! | `reading` | from the files to their lines |
 //! | `matching` | from the names in those to the graph's vertices |
 //! | `carrying` | from the numbers to the first labels, and from the last labels to numbers |
+//! | `retired` | the numbers that a result no longer has |
 //! | `toll` | what a move must gain to be worth the change |
 
 mod carrying;
 mod matching;
 mod reading;
+pub mod retired;
 mod toll;
 
 use anyhow::Result;
@@ -19,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clustering::owners::Owners;
 use crate::crew::Crew;
-pub use carrying::{first_labels, last_numbers};
+pub use carrying::{count_moved, first_labels, last_numbers};
 pub use matching::take_in;
 pub use toll::Toll;
 

@@ -8,6 +8,9 @@ use crate::edges::Graph;
 
 /// The modularity that it would cost to move every vertex (journal/earlier-result.md).
 const PRICE: f64 = 0.07;
+/// A result from which more than this share has moved does not fit the graph, and the price would only hold the run back
+/// (journal/dividing-communities.md).
+const MOVED_MAX: f64 = 0.15;
 
 /// That of one level, as a weight of links. The default charges nothing.
 #[derive(Clone, Copy, Default)]
@@ -26,6 +29,11 @@ impl Toll {
             0 => Self { per_vertex: share * graph.degree as f64 / vertices, per_degree: 0.0 },
             _ => Self { per_vertex: 0.0, per_degree: share * earlier.found as f64 / vertices },
         }
+    }
+
+    /// Whether it still pays to charge any, once so many old vertices have `moved` in spite of it.
+    pub fn is_worthwhile(earlier: Earlier, moved: u64) -> bool {
+        moved as f64 <= MOVED_MAX * earlier.found as f64
     }
 
     /// `inside` is the weight of its links to its own community. A vertex of the graph with none is new, or has been left alone.

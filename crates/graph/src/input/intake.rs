@@ -47,12 +47,15 @@ struct Reading<'a> {
 }
 
 /// Every worker has as many `rounds`, and one task or none in each. Returns the graph, this worker's edges, and the notes on its tasks for the user.
+/// It notes in the `state` whether any name has been respelt.
 pub fn take_in(
     crew: &mut Crew,
     parts: usize,
     rounds: &[Option<Task>],
+    state: &mut State,
 ) -> Result<(Graph, Edges, Vec<String>)> {
-    let Taken { graph, edges, first_named, names, notes, .. } = take(crew, parts, rounds, 0)?;
+    let Taken { graph, edges, first_named, names, notes, is_respelt, .. } = take(crew, parts, rounds, 0)?;
+    state.is_respelt = is_respelt;
     kept::keep(crew, graph, first_named, &names)?;
     Ok((graph, edges, notes))
 }
@@ -71,6 +74,7 @@ struct Taken {
     graph: Graph,
     /// Whether the weights are others than the files have.
     are_scaled: bool,
+    is_respelt: bool,
     edges: Edges,
     /// The names are those of the vertices from this one on.
     first_named: u32,
@@ -129,7 +133,8 @@ fn take(crew: &mut Crew, parts: usize, rounds: &[Option<Task>], room: u32) -> Re
     })?;
     let lack = if graph.vertices == 0 { "edges" } else { "edge of any weight" };
     ensure!(graph.degree > 0, Refusal(format!("the graph has no {lack}")));
-    Ok(Taken { graph, are_scaled: scale(1.0) != 1, edges, first_named, names, notes })
+    let is_respelt = are_whole_numbers && numerals.has_spellings;
+    Ok(Taken { graph, are_scaled: scale(1.0) != 1, is_respelt, edges, first_named, names, notes })
 }
 
 /// Every worker comes to the same description, from the samples of all the files of all the parts.

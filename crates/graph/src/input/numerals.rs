@@ -13,6 +13,8 @@ const MARKS: [u8; 2] = *b".,";
 pub struct Numerals {
     /// Whether one is no whole number, whatever its marks mean.
     has_others: bool,
+    /// Whether one is not written as a plain integer.
+    pub has_spellings: bool,
     /// Whether one is whole only if its mark sets off thousands, as in `1,005`.
     has_thousands: bool,
     /// For each mark, whether one is like `5.000`, and whether one shows the mark to be decimal, as `0.000` does.
@@ -25,6 +27,7 @@ impl Numerals {
     pub fn of<'a>(names: impl Iterator<Item = &'a [u8]>, are_literal: bool) -> Self {
         let mut this = Self { has_others: are_literal, ..Self::default() };
         for name in names.filter(|name| !is_integer(name)) {
+            this.has_spellings = true;
             match (MARKS.iter().position(|mark| name.contains(mark)), readings(name)) {
                 (_, [None, None]) => return Self { has_others: true, ..this },
                 (_, [None, Some(_)]) => this.has_thousands = true,
@@ -39,6 +42,7 @@ impl Numerals {
     pub fn merge(self, other: Self) -> Self {
         Self {
             has_others: self.has_others || other.has_others,
+            has_spellings: self.has_spellings || other.has_spellings,
             has_thousands: self.has_thousands || other.has_thousands,
             is_doubted: [0, 1].map(|mark| self.is_doubted[mark] || other.is_doubted[mark]),
             is_decimal: [0, 1].map(|mark| self.is_decimal[mark] || other.is_decimal[mark]),

@@ -11,8 +11,10 @@ use super::progress::Progress;
 use crate::Method;
 use crate::input::{Files, Listing};
 
-/// Raise it when anything changes in what a run stores.
-pub const FORMAT: u32 = 2;
+/// Raise it when anything changes in what a run stores, or in what that means.
+pub const FORMAT: u32 = 3;
+/// The earliest that this release resumes.
+pub const FIRST_FORMAT: u32 = 2;
 const TEXT_BYTES: usize = 4088;
 
 const CHARTER: u64 = 0;
@@ -186,7 +188,15 @@ impl Run {
     /// With the run's nonce.
     pub(crate) fn charter(&self, client: &mut Client) -> Result<(u64, Option<Charter>)> {
         let (nonce, charter) = self.read::<Charter>(client, CHARTER)?;
-        Ok((nonce, charter.filter(|charter| charter.settings.format == FORMAT)))
+        Ok((nonce, charter.filter(|charter| (FIRST_FORMAT..=FORMAT).contains(&charter.settings.format))))
+    }
+
+    /// Gives a run of an earlier format this one, so that the release that has begun it does not go on from this one's work.
+    pub(crate) fn raise_format(&self, client: &mut Client, nonce: u64, mut charter: Charter) -> Result<()> {
+        if std::mem::replace(&mut charter.settings.format, FORMAT) < FORMAT {
+            self.replace(client, CHARTER, Some(nonce), nonce, Some(&charter))?;
+        }
+        Ok(())
     }
 
     /// It does nothing if the run has one.

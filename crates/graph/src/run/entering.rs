@@ -75,7 +75,7 @@ impl Applicant<'_> {
         };
         let difference = self.dispute_other_files(client, &run, nonce, charter.settings)?;
         ensure!(
-            charter.settings == settings,
+            Settings { format: settings.format, ..charter.settings } == settings,
             "the run {name} was begun as `{}`, and this is `{settings}`; {advice}",
             charter.settings
         );
@@ -102,6 +102,7 @@ impl Applicant<'_> {
             return Ok(None);
         }
         place.group.evict(client, place.numbers.clone())?;
+        place.run.raise_format(client, nonce, charter)?;
         Ok(Some(place))
     }
 

@@ -5,7 +5,7 @@
 //! A part may be slow to do so, so one that is started again leaves those files as they are.
 
 use std::fs::File;
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
@@ -13,8 +13,8 @@ use farline_workers::output::Destination;
 use serde::{Deserialize, Serialize};
 
 use super::worker::Order;
-use crate::Summary;
 use crate::crew::{Crew, Refusal};
+use crate::{Summary, hidden};
 
 const KEPT: &str = "manifest";
 /// The path of lines that go to a stream.
@@ -103,11 +103,8 @@ pub fn recall(crew: &mut Crew, order: &Order) -> Result<Option<Vec<Written>>> {
     }
 }
 
-/// It is hidden, so that `cat out*` takes only communities.
 pub fn beside(file: &Path) -> PathBuf {
-    let mut name = std::ffi::OsString::from(".");
-    name.extend([file.file_name().unwrap_or_default(), ".manifest".as_ref()]);
-    file.with_file_name(name)
+    hidden::beside(file, "manifest")
 }
 
 pub fn write(file: &Path, run: &str, summary: &Summary, files: &[Written]) -> Result<()> {
@@ -119,12 +116,4 @@ pub fn write(file: &Path, run: &str, summary: &Summary, files: &[Written]) -> Re
     draft.copy_access_of(file);
     draft.file().write_all(format!("{manifest:#}\n").as_bytes())?;
     draft.publish()
-}
-
-/// For a file that is about to be replaced.
-pub fn remove(file: &Path) -> Result<()> {
-    match std::fs::remove_file(beside(file)) {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidFilename) => Ok(()),
-        other => Ok(other?),
-    }
 }

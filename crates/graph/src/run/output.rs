@@ -1,20 +1,26 @@
 //! The last stage. The workers of each part write the lines of their vertices to one draft, which replaces the part's
 //! file once every part's draft is on its disk. After a loss the others write theirs again, and the missing lines with them.
+//!
+//! A run that replaces the result that it has started from can be neither begun again nor resumed from an earlier stage.
+//! So no file is replaced until the disks have this one.
 
 use std::fs::File;
 use std::io::Write;
+use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
+use farline::Client;
 use farline_workers::Parent;
 use farline_workers::output::{self, Destination, Draft};
 
 use super::manifest::{self, Written};
-use super::worker::{Order, Report};
+use super::worker::{Order, Report, insist};
 use crate::clustering::hierarchy;
 use crate::clustering::owners::Owners;
 use crate::clustering::state::State;
 use crate::crew::Crew;
-use crate::earlier;
+use crate::earlier::{self, Earlier, retired};
+use crate::hidden;
 use crate::input::kept;
 
 pub const CANNOT_WRITE: &str = "cannot write the communities";
@@ -39,6 +45,8 @@ pub fn write(
     let all = crew.gather((
         draft.as_ref().and_then(Draft::path).map(|it| it.as_os_str().to_owned()),
         order.has_levels,
+        order.replaces_earlier,
+        order.first_free,
     ))?;
     let file = File::options().append(true).open(all[team.start].0.as_ref().context(CANNOT_WRITE)?);
     // A first worker that fails removes the draft, and no other is to give that as the reason.
@@ -48,12 +56,17 @@ pub fn write(
     let labels = columns.pop().expect("the last has the communities");
     columns.retain(|_| order.has_levels);
     let owners = Owners::new(state.hierarchy[0], &crew.holders, crew.rank);
-    let numbers = match state.earlier {
+    let first_free = |earlier: Earlier| all.iter().map(|it| it.3).fold(earlier.first_free, u64::max);
+    let earlier = state.earlier.map(|it| Earlier { first_free: first_free(it), ..it });
+    let numbers = match earlier {
         Some(earlier) => earlier::last_numbers(crew, &owners, earlier, &labels)?,
         None => labels.into_iter().map(u64::from).collect(),
     };
     append_lines(crew, order, &owners, (&columns, &numbers), &file.context(CANNOT_WRITE)?)?;
-    let lines = crew.gather(numbers.len() as u64)?[team].iter().sum();
+    let shares = crew.gather((numbers.len() as u64, numbers.iter().copied().max()))?;
+    let (lines, highest) =
+        (shares[team].iter().map(|it| it.0).sum(), shares.iter().filter_map(|it| it.1).max());
+    let note = earlier.map(|it| it.first_free).filter(|&it| Some(it - 1) > highest);
 
     let describe = |draft: &Draft| draft.sync().and_then(|()| Written::of(draft.file(), order, path, lines));
     let own = draft.as_ref().map(describe).transpose().context(CANNOT_WRITE)?;
@@ -61,11 +74,36 @@ pub fn write(
         Vec::from_iter(crew.gather(own.map(|file| (file, order.has_levels)))?.into_iter().flatten());
     manifest::keep(crew, order, &written)?;
     if let Some(draft) = draft {
+        if all.iter().any(|it| it.2) {
+            // The worker would take that error for another outage, and wait as long again.
+            insist(parent, || await_disks(crew.client)).map_err(|error| {
+                anyhow!("--from is not replaced before the cluster's disks have the run: {error}")
+            })?;
+        }
         parent.send(&Report::Replacing)?;
-        let replaced = manifest::remove(path).and_then(|()| draft.publish());
+        let replaced = replace(path, draft, note);
         replaced.or_else(|error| parent.send(&Report::NotReplaced).and(Err(error))).context(CANNOT_WRITE)?;
     }
     Ok(written.into_iter().map(|(file, _)| file).collect())
+}
+
+/// A cluster that keeps no redo log has nothing to wait for.
+pub fn await_disks(client: &mut Client) -> farline::Result<()> {
+    match client.sync() {
+        Err(farline::Error::Invalid(_)) => Ok(()),
+        other => other,
+    }
+}
+
+/// Puts a draft in the place of the result at `path`, with a note of the `first_free` number if it needs one.
+pub fn replace(path: &Path, draft: Draft, first_free: Option<u64>) -> Result<()> {
+    first_free.into_iter().try_for_each(|number| retired::leave_note(path, number))?;
+    hidden::remove(&manifest::beside(path))?;
+    draft.publish()?;
+    if first_free.is_none() {
+        retired::remove_note(path);
+    }
+    Ok(())
 }
 
 fn append_lines(

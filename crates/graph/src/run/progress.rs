@@ -41,7 +41,7 @@ impl Progress {
             Stage::Contract { .. } => ("contracting", true),
             Stage::Inherit { .. } => ("coming down", true),
             Stage::Settle { is_inherited: true } => ("moving again", true),
-            Stage::Connect => ("connecting", false),
+            Stage::Review | Stage::Connect => ("connecting", false),
             Stage::Output | Stage::Done(_) => ("writing", false),
         };
         let done = share_done(state, method, sweeps).filter(|_| seconds > 0.0);
