@@ -192,3 +192,15 @@ def test_initial_labels_keep_their_numbers(cluster):
     for flawed in [[0.5], [[1]], [-2]]:
         with pytest.raises(farline.InvalidError, match="initial"):
             farline.communities(edges, initial=flawed, cluster=cluster)
+
+
+def test_initial_may_know_no_vertex_with_an_edge_and_its_numbers_are_not_given_again(cluster):
+    edges = [(0, 1), (1, 2), (2, 0), (3, 4), (4, 5), (5, 3), (5, 6)]
+    for initial, labels in [
+        ([-1] * 7, [1, 1, 1, 0, 0, 0, 0]),
+        ([], [1, 1, 1, 0, 0, 0, 0]),
+        ([-1] * 7 + [8], [10, 10, 10, 9, 9, 9, 9]),
+        ([2, 2, 2, -1, -1, -1, -1, 8], [2, 2, 2, 9, 9, 9, 9]),
+    ]:
+        found = farline.communities(edges, initial=np.array(initial, int), cluster=cluster, workers=1)
+        assert found.labels.tolist() == labels

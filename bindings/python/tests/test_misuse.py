@@ -29,6 +29,19 @@ def test_a_row_is_true_only_if_it_was_committed(client, graph):
             has_no_meaning(outcomes)
 
 
+def test_nor_is_a_refused_row_true_in_whatever_is_made_of_the_array(client, graph):
+    outcomes = client.update_each(farline.Update().require([0, 1, 2], graph.field("label"), "==", 1))
+    plain = [np.asarray(outcomes), np.array(outcomes), np.array(list(outcomes)), outcomes.view(np.ndarray)]
+    for rows in [outcomes, *plain, outcomes.astype(bool)]:
+        assert np.count_nonzero(rows) == 1
+        for listed in [rows.tolist(), [rows.item(row) for row in range(3)], list(rows.flat)]:
+            assert [bool(row) for row in listed] == [False, True, False]
+    assert [(row["refused"], row["condition"]) for row in outcomes] == [(True, 0), (False, -1), (True, 0)]
+    assert outcomes[[2, 1]]["condition"].tolist() == [0, -1] and (outcomes == outcomes.copy()).all()
+    outcomes[0] = outcomes[1]
+    assert outcomes["committed"].tolist() == [True, True, False]
+
+
 def test_a_verification_is_true_only_without_differences(client):
     report = client.verify()
     assert report and type(report) is Verdict

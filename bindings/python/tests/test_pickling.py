@@ -1,5 +1,6 @@
 """Tables, fields and snapshots go to other processes."""
 
+import json
 import multiprocessing
 import pickle
 from pathlib import Path
@@ -39,3 +40,13 @@ def test_a_pickle_has_no_secret_and_names_its_own_table_alone(cluster, client, g
     client.create_table(graph.name, graph.dtype, 10)
     with pytest.raises(farline.NoSuchTableError):
         client.read(pickle.loads(pickled)[0], 0)
+
+
+def test_copies_of_snapshots_of_two_histories_share_no_client(client, graph):
+    """A client that has outlived a salvage or a repair fails for good."""
+    with client.snapshot() as snapshot:
+        kind, (name, native) = snapshot.__reduce__()
+        state = json.loads(*native.__getnewargs__())
+        later = type(native)(json.dumps({**state, "history": state["history"] + 1}))
+    assert kind(name, native)._connection() is kind(name, native)._connection()
+    assert kind(name, later)._connection() is not kind(name, native)._connection()

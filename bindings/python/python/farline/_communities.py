@@ -56,11 +56,11 @@ def communities(
     if method not in ("leiden", "louvain"):
         raise InvalidError(f'the method must be "leiden" or "louvain", not {method!r}')
     count, edges = _edges(graph, weights)
-    earlier = None if initial is None else _earlier(initial, count)
+    earlier, first_free = (None, 0) if initial is None else _earlier(initial, count)
     if not edges["weight"].any():
         alone = np.arange(count, dtype=np.int64)
         if earlier is not None:
-            alone = _with_loners(earlier, alone[:0], alone[:0])
+            alone = _with_loners(earlier, first_free, alone[:0], alone[:0])
         return Communities(alone, alone[np.newaxis], 0.0)
     name = None if cluster is None else os.fspath(cluster)
     options = {"resolution": resolution, "seed": seed, "workers": workers, "cluster": name}
@@ -71,8 +71,8 @@ def communities(
         np.save(source, edges)
         # A path in that folder would make every call a run of its own, which the next could not resume.
         command = [str(PROGRAM), method, str(source), "--out=/dev/stdout", "--levels", "--json"]
-        if earlier is not None:
-            known = np.flatnonzero(earlier >= 0)
+        known = np.empty(0, np.int64) if earlier is None else _known(earlier, edges)
+        if earlier is not None and len(known):
             lines = map("{} {}\n".format, known.tolist(), earlier[known].tolist())
             Path(folder, "initial").write_bytes("".join(lines).encode())
             command.append(f"--from={Path(folder, 'initial')}")
@@ -87,22 +87,33 @@ def communities(
     found[:, rows[:, 0]] = rows[:, 1:].T
     levels = np.array([_by_size(level) for level in found])
     if earlier is not None:
-        levels[-1] = _with_loners(earlier, rows[:, 0], rows[:, -1])
+        # The command has not been told of the labels that only other vertices have.
+        numbers = rows[:, -1] if len(known) else _by_size(rows[:, -1])
+        first_new = int(earlier[known].max(initial=-1)) + 1
+        numbers = np.where(numbers < first_new, numbers, numbers - first_new + first_free)
+        levels[-1] = _with_loners(earlier, first_free, rows[:, 0], numbers)
     return Communities(levels[-1], levels, modularity)
 
 
-def _earlier(initial: ArrayLike, count: int) -> NDArray[np.int64]:
-    """A label for each of so many vertices. Those that have gone are passed over."""
+def _earlier(initial: ArrayLike, count: int) -> tuple[NDArray[np.int64], int]:
+    """A label for each of so many vertices, and the first number that not even a vertex beyond them has."""
     given = _plain(initial, "initial")
     if given.ndim != 1 or given.dtype.kind not in "iu" or not ((given >= -1) & (given < 2**62)).all():
         raise InvalidError("initial must have an integer for each vertex: its label from 0, or -1 for none")
     labels = np.full(count, -1, np.int64)
     labels[: len(given)] = given[:count]
-    return labels
+    return labels, int(given.astype(np.int64).max(initial=-1)) + 1
+
+
+def _known(earlier: NDArray[np.int64], edges: NDArray[Any]) -> NDArray[np.int64]:
+    """The vertices that have both an earlier label and an edge."""
+    has_edge = np.zeros(len(earlier), bool)
+    has_edge[edges["source"]] = has_edge[edges["target"]] = True
+    return np.flatnonzero(has_edge & (earlier >= 0))
 
 
 def _with_loners(
-    earlier: NDArray[np.int64], vertices: NDArray[np.int64], numbers: NDArray[np.int64]
+    earlier: NDArray[np.int64], first_free: int, vertices: NDArray[np.int64], numbers: NDArray[np.int64]
 ) -> NDArray[np.int64]:
     """Gives these vertices their numbers. Any other is alone, and keeps its number if nobody has that."""
     labels = np.full(len(earlier), -1, np.int64)
@@ -111,7 +122,7 @@ def _with_loners(
     kept, first = np.unique(earlier[heirs], return_index=True)
     labels[heirs[first]] = kept
     new = labels < 0
-    labels[new] = max(earlier.max(initial=-1), labels.max(initial=-1)) + 1 + np.arange(new.sum())
+    labels[new] = max(first_free, labels.max(initial=-1) + 1) + np.arange(new.sum())
     return labels
 
 

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import Any, NoReturn
 
 import numpy as np
@@ -17,41 +19,80 @@ from .errors import Error, IncompleteError
 COMMITTED, DID_NOT_HAPPEN, UNKNOWN = -1, -2, -3
 
 
-class Row(np.void):  # type: ignore[misc]
-    """NumPy would call it true if any field is not zero."""
+FIELDS: dict[str, Callable[[Any], Any]] = {
+    "committed": lambda codes: codes == COMMITTED,
+    "refused": lambda codes: codes >= 0,
+    "unknown": lambda codes: codes == UNKNOWN,
+    "condition": lambda codes: np.maximum(codes, -1),
+}
+
+
+class Row:
+    """How one update of an array has ended. It is true only if that was committed.
+
+    It is no record and no sequence, since NumPy makes tuples and numbers of those, and takes them for true.
+    """
+
+    __slots__ = ("code",)
+    __iter__ = None
+
+    def __init__(self, code: int) -> None:
+        self.code = code
 
     def __bool__(self) -> bool:
-        return bool(self["committed"])
+        return self.code == COMMITTED
+
+    def __getitem__(self, field: str) -> Any:
+        return FIELDS[field](np.int32(self.code))
+
+    def __eq__(self, other: object) -> bool:
+        return self.code == other.code if isinstance(other, Row) else NotImplemented
+
+    def __hash__(self) -> int:
+        return self.code
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Row, (self.code,)
+
+    def __repr__(self) -> str:
+        endings = {COMMITTED: "committed", DID_NOT_HAPPEN: "did not happen", UNKNOWN: "unknown"}
+        return f"<{endings.get(self.code, f'refused by condition {self.code}')}>"
 
 
 class Outcomes(np.ndarray[Any, Any]):
-    """An array of them. Wherever NumPy takes the truth of its rows, that is whether they were committed."""
+    """An array of them, in which a field's name gives that field of every row."""
 
-    def _truth(self) -> Array:
-        return np.asarray(self["committed"] if self.dtype.names else self)
+    _as_made: tuple[bytes, Array, Array] | None = None
+    """The addresses of its first rows, their codes, and those rows, so that no other takes such an address.
 
-    def __bool__(self) -> bool:
-        return bool(self._truth())
+    To compare the addresses is far quicker than to ask each row for its code.
+    """
 
-    def nonzero(self) -> Any:
-        return self._truth().nonzero()
+    def _codes(self) -> Array:
+        if self._as_made is not None and self._as_made[0] == self.tobytes():
+            return self._as_made[1]
+        return np.fromiter(map(attrgetter("code"), self.ravel().tolist()), np.int32, self.size)
 
     def __getitem__(self, key: Any) -> Any:
-        item = super().__getitem__(key)
-        return np.asarray(item) if isinstance(item, Outcomes) and not item.dtype.names else item
+        if not isinstance(key, str):
+            return super().__getitem__(key)
+        return FIELDS[key](self._codes().reshape(self.shape))
+
+    def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **kwargs: Any) -> Any:
+        if ufunc not in (np.equal, np.not_equal):
+            return NotImplemented
+        return getattr(ufunc, method)(*map(np.asarray, inputs), **kwargs)
 
     def __array_function__(self, function: Any, types: Any, arguments: Any, named: Any) -> Any:
-        if function in (np.count_nonzero, np.where) and arguments and arguments[0] is self:
-            return function(self._truth(), *arguments[1:], **named)
         result = super().__array_function__(function, types, arguments, named)
         is_rows = isinstance(result, np.ndarray) and result.dtype == OUTCOME
-        return result.view(OUTCOME, Outcomes) if is_rows else result
+        return result.view(Outcomes) if is_rows else result
 
 
-FIELDS = np.dtype([("committed", "?"), ("refused", "?"), ("unknown", "?"), ("condition", "i4")], align=True)
-OUTCOME = np.dtype((Row, FIELDS))
-"""The dtype of an array of outcomes. A row is true if it was committed. `condition` is as in Outcome, and -1
-unless the update was refused.
+OUTCOME = np.dtype(object)
+"""The dtype of an array of outcomes. A row is true if it was committed. The array and each row have the
+fields `committed`, `refused`, `unknown` and `condition`. The last is as in Outcome, and -1 unless the update
+was refused.
 """
 
 
@@ -76,11 +117,11 @@ def late_outcome_of(code: int) -> Outcome | None:
 
 
 def outcomes_of(codes: Array) -> Array:
-    outcomes = np.zeros(len(codes), OUTCOME).view(Outcomes)
-    outcomes["committed"] = codes == COMMITTED
-    outcomes["refused"] = codes >= 0
-    outcomes["unknown"] = codes == UNKNOWN
-    outcomes["condition"] = np.maximum(codes, -1)
+    rows = np.empty(int(codes.max(initial=COMMITTED)) - UNKNOWN + 1, OUTCOME)
+    for place in np.flatnonzero(np.bincount(codes - UNKNOWN)).tolist():
+        rows[place] = Row(place + UNKNOWN)
+    outcomes = rows.take(codes - UNKNOWN).view(Outcomes)
+    outcomes._as_made = outcomes.tobytes(), codes, rows
     return outcomes
 
 

@@ -162,8 +162,8 @@ class Snapshot(Reader):
 
 
 @lru_cache(maxsize=4)
-def shared_client(cluster: str, _founding: int, _process: int) -> _native.Client:
-    """A client is of no use in a forked process, or for another cluster that has taken the name."""
+def shared_client(cluster: str, _origin: str, _process: int) -> _native.Client:
+    """A client is of no use in a forked process, or once the cluster has gone on in another history."""
     return _native.Client(cluster, None, TIMEOUT_SECONDS, False)
 
 
@@ -172,10 +172,11 @@ class Unpickled(Snapshot):
 
     def __init__(self, cluster: str, native: _native.Snapshot) -> None:
         self._name, self._native = cluster, native
-        self._founding: int = json.loads(*native.__getnewargs__())["cluster"]
+        state = json.loads(*native.__getnewargs__())
+        self._origin = json.dumps([state["cluster"], state["history"]])
 
     def _cluster(self) -> str:
         return self._name
 
     def _connection(self) -> _native.Client:
-        return shared_client(self._name, self._founding, os.getpid())
+        return shared_client(self._name, self._origin, os.getpid())

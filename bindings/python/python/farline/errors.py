@@ -97,7 +97,7 @@ class UnknownError(Error):
     """The deadline passed while the cluster could not be reached. The change happened whole or not at all.
 
     For an update, `Client.outcome(error.update)` says which. It is no TimeoutError, so that code which
-    tries again after those does not apply an update twice.
+    tries again after those does not apply an update twice. If `update` is None, only the records can tell.
     """
 
     def __init__(self, message: str, update: UpdateId | None = None) -> None:
