@@ -200,3 +200,26 @@ fn a_commit_that_has_happened_does_not_end_as_though_nothing_had_changed() {
     drop(release);
     second.join().unwrap().unwrap_err();
 }
+
+#[test]
+fn a_member_that_joins_only_after_a_power_cut_learns_of_it() {
+    let mut lab = Lab::start(true);
+    let (mut client, _) = lab.client();
+    let mut group = Group::new(&mut client, "job", "", &Plan::new(4)).unwrap();
+    client.sync().unwrap();
+    lab.cut_power_and_start();
+    assert!(!has_lost(group.join(&mut client)));
+}
+
+#[test]
+fn a_checkpoint_from_before_the_clients_own_cluster_has_none_of_its_changes() {
+    let mut lab = Lab::start(true);
+    let going_back = lab.checkpoint();
+    lab.cut_power_and_start();
+    let [(mut writer, table), (mut dropper, _)] = [(); 2].map(|()| lab.client());
+    assert_eq!(writer.update(job(&table, 0)).unwrap(), Outcome::Committed);
+    dropper.drop_table(&table).and_then(|()| dropper.sync()).unwrap();
+    lab.cut_power_and_start();
+    lab.run(&going_back);
+    assert_eq!([writer, dropper].map(|mut it| has_lost(it.tables())), [true; 2]);
+}

@@ -91,7 +91,14 @@ impl Client {
                 created => return created,
             }
         };
+        client.conform(table, schema, record_count)
+    }
+
+    /// For a `table` that was to be created, and was there already.
+    #[doc(hidden)]
+    pub fn conform(&mut self, table: Table, schema: &Schema, record_count: u64) -> Result<Table> {
         if table.schema() != schema {
+            let name = table.name();
             let is_other_counter = |name: &str| table.schema().is_bounded(name) != schema.is_bounded(name);
             let mut pairs = table.schema().fields().zip(schema.fields());
             let difference = match pairs.find(|(has, asked)| has != asked || is_other_counter(&has.0.name)) {
@@ -100,7 +107,7 @@ impl Client {
             };
             return Err(Error::Invalid(format!("table {name:?} exists with other fields: {difference}")));
         }
-        if table.record_count() < record_count { client.grow_table(&table, record_count) } else { Ok(table) }
+        if table.record_count() < record_count { self.grow_table(&table, record_count) } else { Ok(table) }
     }
 
     /// Gives a table `record_count` records in all, unless it has as many, and returns it as it is then. It waits as

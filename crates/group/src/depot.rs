@@ -50,7 +50,7 @@ impl Depot {
 impl Group {
     /// Leaves a piece for each of the first so many partitions. All members call it together, with as many pieces.
     ///
-    /// It drops every earlier depot but those to `retain`, among which must be all that the committed state names.
+    /// Once it has found room beside them, it drops every earlier depot but those to `retain`, among which must be all that the committed state names.
     pub fn deposit(&mut self, client: &mut Client, pieces: Vec<Vec<u8>>, retain: &[Depot]) -> Result<Depot> {
         let tables = self.tables.clone();
         // A lack of room, of which all are told, leaves the generation whole.
@@ -159,13 +159,16 @@ impl Session {
         bytes: usize,
         retain: &[Depot],
     ) -> Result<()> {
-        for (name, table) in tables.list(client, &self.generation.guard, PREFIX)? {
+        let earlier = tables.list(client, &self.generation.guard, PREFIX)?;
+        let (name, pages) = (format!("{PREFIX}{}", depot.name()), (bytes / PAGE_BYTES) as u64);
+        // One that is refused for room must leave the others.
+        tables.provide(client, &name, &pages::unlocked_schema(), pages)?;
+        for (name, table) in earlier {
             if retain.iter().all(|it| it.name() != name) {
                 client.drop_table(&table)?;
             }
         }
-        let (name, pages) = (format!("{PREFIX}{}", depot.name()), (bytes / PAGE_BYTES) as u64);
-        tables.provide(client, &name, &pages::unlocked_schema(), pages).map(drop)
+        Ok(())
     }
 
     fn find(&mut self, client: &mut Client, tables: &Tables, depot: Depot) -> Result<Table> {

@@ -123,7 +123,7 @@ impl Group {
     ) -> Result<Delivery<'_>> {
         let tables = keep.map(|name| (name, self.tables.clone()));
         let has_more = self.together(client, |session, client| {
-            if session.keeping.as_ref().is_some_and(|begun| Some(&*begun.name) != keep) {
+            if session.is_exchanging && session.keeping.as_ref().map(|begun| &*begun.name) != keep {
                 return Err(Error::Invalid(
                     "all steps of an exchange must be kept under the same name".into(),
                 ));
@@ -132,6 +132,7 @@ impl Group {
             if let Some((name, tables)) = &tables {
                 session.keep(client, tables, name, has_more)?;
             }
+            session.is_exchanging = has_more;
             Ok(has_more)
         })?;
         let session = self.session.as_ref().expect("the step has succeeded");

@@ -37,6 +37,7 @@ impl Group {
     }
 
     /// Opens or creates the table `GROUP/own/NAME`, which is dropped when the group is closed or removed.
+    /// One that is there must have this `schema`, and is grown if it has fewer records.
     pub fn table(
         &self,
         client: &mut Client,
@@ -45,6 +46,7 @@ impl Group {
         record_count: u64,
     ) -> Result<Table> {
         check_name("a group's table", name)?;
-        self.tables.provide(client, &format!("own/{name}"), schema, record_count)
+        let table = self.tables.provide(client, &format!("own/{name}"), schema, record_count)?;
+        client.conform(table, schema, record_count)
     }
 }

@@ -13,6 +13,7 @@ mod loops;
 mod membership;
 mod ownership;
 mod pools;
+mod refusals;
 mod released;
 mod resumed;
 mod shapes;
