@@ -51,7 +51,7 @@ fn read_groups(
     if !layout.has_literal_names {
         // Parquet has nulls, so a gap is a word only where Python has made strings of a whole column.
         let ends = [chosen[0], chosen[1]].map(|at| first_values(reader, at));
-        intake.refuse_gaps(ends, |name| matches!(name, b"nan" | b"None" | b"<NA>"));
+        intake.refuse_gaps(ends, farline_files::is_spelt_null);
     }
     for &at in &chosen {
         let is_read = Contents::of(&all[at]) != Contents::Other;

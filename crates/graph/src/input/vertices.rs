@@ -4,24 +4,16 @@
 //! value, or a number that has lost digits. Double quotes vouch for one name, and `--literal-names` for all.
 
 use anyhow::{Result, bail, ensure};
-use farline_files::{Inexact, Row, is_number, quote};
+use farline_files::{Inexact, Row, is_missing_word, is_number, quote};
 
 use super::{Columns, Layout, numerals};
 
 const LITERALLY: &str = "or give --literal-names if it is a name";
 
-/// Whether R, pandas, NumPy, Python, a database or a spreadsheet writes this for a missing value.
-#[inline]
-fn is_missing(name: &[u8]) -> bool {
-    matches!(
-        name,
-        b"NA" | b"N/A" | b"#N/A" | b"<NA>" | b"NaN" | b"nan" | b"None" | b"NULL" | b"null" | b"\\N"
-    )
-}
-
 /// Whether most of a column's names are codes in capitals, as of countries or shares. `NA` is then one of them.
 pub fn are_codes<'a>(names: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> bool {
-    let mut codes = names.clone().filter(|name| !is_missing(name) && name.iter().all(u8::is_ascii_uppercase));
+    let mut codes =
+        names.clone().filter(|name| !is_missing_word(name) && name.iter().all(u8::is_ascii_uppercase));
     2 * codes.clone().count() > names.len() && codes.any(|code| code.len() == 2)
 }
 
@@ -34,7 +26,7 @@ pub fn have_bare_codes(rows: &[&Row], columns: Columns) -> bool {
 /// For a name with no quotes. All the missing names would become one vertex.
 #[inline]
 pub fn check_present(name: &[u8], are_codes: bool) -> Result<()> {
-    match is_missing(name) && !(are_codes && name == b"NA") {
+    match is_missing_word(name) && !(are_codes && name == b"NA") {
         true => refuse_missing(name),
         false => Ok(()),
     }
@@ -42,7 +34,7 @@ pub fn check_present(name: &[u8], are_codes: bool) -> Result<()> {
 
 /// Among numbers, neither quotes nor another case make a name of such a word.
 pub fn check_word_among_numbers(word: &[u8]) -> Result<()> {
-    match is_missing(&word.to_ascii_uppercase())
+    match is_missing_word(&word.to_ascii_uppercase())
         || [&b"nan"[..], b"none"].contains(&&*word.to_ascii_lowercase())
     {
         true => refuse_missing(word),
