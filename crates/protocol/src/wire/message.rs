@@ -215,7 +215,8 @@ pub enum Request {
     /// P9, to the sequencer: whether this cut is durable. If not, it waits a little for that.
     AwaitDurable(Origin, CutNumber),
     /// P15, from a client that has been left behind: how much of its history the node's cluster has kept.
-    Kept(Origin),
+    /// With it goes the count of changes to the tables from which on the client has watched them.
+    Kept(Origin, u64),
     /// From the leader of a recovery.
     Summons(Box<Summons>),
     /// From an operator: how the cluster stands with coming back from its disks, after taking any order.
@@ -288,7 +289,7 @@ pub enum Command {
     Pin(Pin),
     /// Create a table.
     Create(TableSpec),
-    /// Drop a table, if it exists.
+    /// Drop a table, if it exists. This, `Grow` and `Rename` take a keyed table as a whole, or refuse.
     Drop(TableId),
     /// Have every node scan over the present state.
     Scan(ScanCommand),
@@ -335,6 +336,10 @@ pub enum Command {
         /// The session.
         session: Incarnation,
     },
+    /// Create all of these tables, or none.
+    CreateAll(Vec<TableSpec>),
+    /// Grow all of these tables, or none.
+    GrowAll(Vec<(TableId, u64)>),
 }
 
 impl Command {
