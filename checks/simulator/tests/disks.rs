@@ -86,6 +86,11 @@ fn after_power_cuts_it_comes_back_to_one_committed_state_with_all_that_was_durab
     assert!(rare.is_empty(), "{summary}\nThese hardly happened: {rare:#?}");
 }
 
+#[test]
+fn a_disk_that_keeps_the_tables_away_is_named() {
+    require_all_pass([BLACKOUT_SEEDS.start + 84].into_iter());
+}
+
 fn salvaged(seed: u64) -> Script {
     under_traffic(include_str!("salvaged-disks.ron"), seed)
 }

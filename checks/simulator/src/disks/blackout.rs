@@ -14,7 +14,7 @@ use crate::network::paths::{self, WORKERS, machine_of};
 use crate::stage::Machine;
 use crate::world::World;
 use farline_protocol::map::{COPIES, Map};
-use farline_protocol::wire::comeback::{Order, Phase};
+use farline_protocol::wire::comeback::{Order, Phase, Prospect};
 use farline_protocol::wire::message::Request;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -267,6 +267,11 @@ impl World {
             else {
                 continue;
             };
+            if let Some(address) = self.refused_disk(&prospect) {
+                self.empty_disk(address);
+                (deadline, troubled_at) = (now + COMEBACK_MAX, now);
+                continue;
+            }
             let has = |option| prospect.options.iter().any(|it| it == option);
             let (is_forced, is_empty, lives) =
                 (has("--force"), has("--empty"), prospect.salvage_loses.is_some());
@@ -292,6 +297,23 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// A disk that is said to keep the tables from coming back. Only one that has been struck already may be.
+    fn refused_disk(&mut self, prospect: &Prospect) -> Option<SocketAddr> {
+        let (named, _) = prospect.reason.split_once("besides those at ")?.1.split_once(", whose logs")?;
+        let mut addresses = named.split(", ").filter_map(|it| it.parse().ok());
+        addresses.find(|&it| self.darkness().struck.contains(&machine_of(it)))
+    }
+
+    /// The operator ends its node, and starts that again with nothing.
+    fn empty_disk(&mut self, address: SocketAddr) {
+        self.stage.diary.count("comeback: a refused disk is emptied");
+        let id = self.hosts.values().find(|it| it.member.address == address).expect("it has answered").id;
+        self.strike_disk(id, DiskFault::Return(Fate::Empty));
+        self.network.bury(&mut self.stage, id, Farewell::Reset);
+        self.dead_hosts.extend(self.hosts.remove(&id).map(|host| (self.stage.now, host)));
+        self.start_node(address);
     }
 
     /// A client must find what has come back, and be able to change it.

@@ -1,0 +1,16 @@
+# Bug 494: `status` offered a recovery that lost confirmed updates as safe to run
+
+The simulator's new judge of stated losses found it, in 17 of 1,000 seeds with power cuts.
+
+**How it showed.** In seed 31000000370 three disks could not be read for a few seconds. The nodes offered `recover --force`,
+which would have lost the cuts 279 to 2095, and `status` would have put that on a line of its own. In seed 31000000196 no disk
+was missing, one had passing read errors, and the offer was `recover --empty`. Nobody has repeated it on real processes.
+
+**Cause.** `Findings::prospect` called a recovery that keeps tables a last resort only if it left some node out. A disk that
+had failed to read passed for one that had nothing.
+
+**Fix.** Any order that stops short of the cut which the receipt claims is a last resort, unless a checkpoint has more.
+
+**Test.** `judge_stated_loss` in the simulator. Seed 31000000014, which is one of CI's fixed seeds, fails without the fix.
+
+**Cost.** An operator who has really lost three disks finds the command inside a sentence.
