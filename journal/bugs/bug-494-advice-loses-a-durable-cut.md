@@ -4,7 +4,8 @@ The simulator's new judge of stated losses found it, in 17 of 1,000 seeds with p
 
 **How it showed.** In seed 31000000370 three disks could not be read for a few seconds. The nodes offered `recover --force`,
 which would have lost the cuts 279 to 2095, and `status` would have put that on a line of its own. In seed 31000000196 no disk
-was missing, one had passing read errors, and the offer was `recover --empty`. Nobody has repeated it on real processes.
+was missing, one had passing read errors, and the offer was `recover --empty`. The walk met it on real processes too
+(seed 104 on three machines, which had grown to four): three logs were not mounted, and its operator lost two synced updates.
 
 **Cause.** `Findings::prospect` called a recovery that keeps tables a last resort only if it left some node out. A disk that
 had failed to read passed for one that had nothing.

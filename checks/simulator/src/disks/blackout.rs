@@ -2,7 +2,6 @@
 
 use super::clerk::Clerk;
 use super::darkness::Darkness;
-use super::debts::judge_stated_loss;
 use super::drive::Drive;
 use super::script::{Blackout, DiskFault, Fate, PowerCut};
 use crate::Violation;
@@ -249,10 +248,7 @@ impl World {
                 .filter_map(|host| host.node.prospect())
                 .max_by_key(|it| it.phase != Phase::Waiting);
             let prospect = leader.cloned();
-            if let Some(prospect) = prospect.as_ref().filter(|it| it.recovery_loses.is_some()) {
-                self.stage.diary.count("judge: stated losses");
-                judge_stated_loss(prospect, self.darkness().owed)?;
-            }
+            self.judge_stated_losses()?;
             if self.remedies_due > 0 || heals_at > Some(now) {
                 (deadline, troubled_at) = (now + COMEBACK_MAX, now);
             } else if now > deadline && !is_whole && self.config_store.value().is_in_doubt && !has_repaired {

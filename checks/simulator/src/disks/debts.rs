@@ -8,7 +8,7 @@ use crate::Violation;
 use crate::dice::Dice;
 use crate::world::World;
 use farline_protocol::model::ids::CutNumber;
-use farline_protocol::wire::comeback::Prospect;
+use farline_protocol::wire::comeback::{Phase, Prospect};
 
 impl World {
     /// Some disk has just removed a file, or replaced its label. The debt must still outlast a power cut and any two disks.
@@ -26,6 +26,23 @@ impl World {
         self.stage.diary.count("judge: deletions after a power cut");
         Ok(())
     }
+
+    /// Judges what each node says of a verdict that it has had a part in. A node that has just been started may for a moment
+    /// repeat a late message, which a leader had sent to its address before the power cut.
+    pub(super) fn judge_stated_losses(&mut self) -> Result<(), Violation> {
+        let owed = self.darkness.as_ref().and_then(|it| it.owed);
+        for host in self.hosts.values() {
+            let is_offer =
+                |it: &&Prospect| it.recovery_loses.is_some() && it.nodes.contains(&host.member.address);
+            if let Some(prospect) =
+                host.node.prospect().filter(|it| it.phase == Phase::Waiting).filter(is_offer)
+            {
+                self.stage.diary.count("judge: stated losses");
+                judge_stated_loss(prospect, owed)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The last cut that a recovery is said to keep, or none if it is said to lose every table.
@@ -36,7 +53,7 @@ fn kept(loses: &str) -> Option<CutNumber> {
 }
 
 /// A recovery that loses what is `owed` must own up to that, and must not be offered as safe to run.
-pub fn judge_stated_loss(prospect: &Prospect, owed: Option<CutNumber>) -> Result<(), Violation> {
+fn judge_stated_loss(prospect: &Prospect, owed: Option<CutNumber>) -> Result<(), Violation> {
     let Some(loses) = prospect.recovery_loses.as_deref().filter(|&it| kept(it) < owed) else { return Ok(()) };
     let owns_up = loses == "every table" || loses.contains(" even ");
     if owns_up && prospect.is_last_resort {
