@@ -80,6 +80,47 @@ fn down_of_a_copy_leaves_the_logs_that_the_original_has_elsewhere() {
 }
 
 #[test]
+fn down_leaves_the_logs_of_another_cluster_that_has_used_the_same_folder_since() {
+    for down in ["down", "down --discard-checkpoints"] {
+        let laptop = Laptop::up("--nodes 3 --redo FAST");
+        laptop.signal_all(&[Signal::STOP, Signal::KILL]);
+        let other = |words: &str| succeed(&mut laptop.0.farline(&format!("{words} --cluster other")));
+        let up = format!("up --nodes 3 --redo {}", laptop.0.path("fast").display());
+        [&up, "update t 7.a=6", "sync"].into_iter().for_each(|it| _ = other(it));
+        laptop.signal_all(&[Signal::STOP, Signal::KILL]);
+        laptop.run(&[down]);
+        other(&up);
+        assert_eq!(other("get t 7").trim(), "7: a=6");
+    }
+}
+
+#[test]
+fn a_start_that_fails_does_not_forget_the_logs_on_a_disk_that_is_not_mounted() {
+    let laptop = Laptop::up("--nodes 3 --redo FAST");
+    laptop.signal_all(&[Signal::STOP, Signal::KILL]);
+    let [fast, away] = ["fast", "away"].map(|it| laptop.0.path(it));
+    fs::rename(&fast, &away).and_then(|()| fs::create_dir(&fast)).unwrap();
+    let mut up = laptop.farline("up").spawn().unwrap();
+    wait_until("its nodes run", || fast.join("node-2/disk").exists());
+    signal(up.id(), Signal::INT);
+    assert!(!up.wait().unwrap().success());
+    wait_until("they have ended", || laptop.0.processes().is_empty());
+    fail(&mut laptop.farline("up"), "mount their disks");
+    laptop.signal_all(&[Signal::STOP, Signal::KILL]);
+    fs::remove_dir_all(&fast).and_then(|()| fs::rename(&away, &fast)).unwrap();
+    assert_eq!(laptop.run(&["up", "get t 7"]), "7: a=5");
+}
+
+#[test]
+#[ignore = "a known issue: the store of a local cluster forgets who its members were"]
+fn a_power_cut_before_the_first_receipt_leaves_no_logs_to_wait_for() {
+    let laptop = Laptop(Sandbox::new());
+    laptop.run(&["up --nodes 3"]);
+    laptop.signal_all(&[Signal::STOP, Signal::KILL]);
+    assert!(laptop.run(&["up"]).starts_with("3 nodes"));
+}
+
+#[test]
 fn up_remembers_how_many_nodes_there_were_and_where_their_logs_are() {
     let laptop = Laptop::up("--nodes 6 --redo FAST");
     laptop.signal_all(&[Signal::STOP, Signal::KILL]);

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::restore::{read_configuration, swap};
+use crate::restore::{read_for_recovery, swap};
 use anyhow::{Context, Result, bail, ensure};
 use farline_config::{ClusterName, DRAFT_PREFIX, PLACE_FILE, record_place};
 use farline_protocol::map::Configuration;
@@ -87,9 +87,7 @@ impl ClusterDirectory {
         // The checkpoints stay, and so does the store's word on which of them is the last, and on whose logs count.
         let store = || ClusterName::Directory(self.path.clone()).config_store();
         let _there_may_be_no_store = crate::carry_out_will(&ClusterName::Directory(self.path.clone()));
-        // P22: a store that has gone from beside its secret permits nothing. Another build's leaves the logs to speak for themselves.
-        let earlier = read_configuration(&mut store()).ok().filter(|_| self.identity().is_some());
-        let next = earlier.map_or_else(Configuration::for_founding, |(_, it)| it.without_nodes());
+        let next = self.stored().map_or_else(Configuration::for_founding, |it| it.without_nodes());
         if marked {
             self.remove_contents()?;
         } else {
@@ -103,6 +101,13 @@ impl ClusterDirectory {
             DirBuilder::new().recursive(true).mode(0o700).create(self.path.join(folder))?;
         }
         Ok(lock)
+    }
+
+    /// What its store says, if it has a secret. P22: a store that has gone from beside its secret permits nothing. One that
+    /// cannot be read leaves the logs to speak for themselves.
+    pub(super) fn stored(&self) -> Option<Configuration> {
+        self.identity()?;
+        read_for_recovery(&mut ClusterName::Directory(self.path.clone()).config_store()).ok()
     }
 
     /// Puts a node's process on the list of those that [`Self::tear_down`] stops. This fails once the cluster is
@@ -231,6 +236,11 @@ impl ClusterDirectory {
         };
         let spent = if logs == Fate::Kept { self.spent_clusters(self.has_nodes()?) } else { Vec::new() };
         let stopped = self.stop_processes()?;
+        // Only the store knows which logs the next start must wait for.
+        if logs == Fate::Stay && self.stored().is_some_and(|it| it.without_nodes().awaits_redo_logs()) {
+            return Ok(Some(stopped));
+        }
+        self.note_clusters()?;
         self.remove_contents()?;
         self.dispose_of_logs(logs, &spent)?;
         if logs != Fate::Stay {

@@ -11,12 +11,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use farline::rpc::Rpc;
-use farline_config::ClusterName;
 use farline_node::{REDO_FOLDER, UnusedLog};
 use serde::{Deserialize, Serialize};
 
 use super::directory::{ClusterDirectory, is_numbered, list, remove, remove_if_empty};
-use crate::restore::read_configuration;
 
 pub(super) const RECORD: &str = "farline-logs";
 /// How long a cluster has to say that it has no tables, before its logs are read instead.
@@ -38,6 +36,8 @@ struct Record {
     founders: Founders,
     /// Each `--redo DIRECTORY` since the last `down`.
     roots: BTreeSet<PathBuf>,
+    /// The clusters that have been here since then. Another directory's may have used those folders too.
+    clusters: BTreeSet<u64>,
     /// The logs that are kept, by name.
     kept: BTreeMap<u64, Kept>,
     /// Those that are being moved there.
@@ -149,8 +149,7 @@ impl ClusterDirectory {
 
     /// The clusters whose logs are of no use: one that serves with no tables, or those that a stop has saved otherwise.
     pub(super) fn spent_clusters(&self, has_nodes: bool) -> Vec<u64> {
-        let name = ClusterName::Directory(self.path().to_owned());
-        let stored = read_configuration(&mut name.config_store()).unwrap_or_default().1;
+        let stored = self.stored().unwrap_or_default();
         let is_saved = stored.opened.is_none() && stored.stopped.as_ref().is_some_and(|it| !it.is_in_log);
         let empty = || {
             let options = farline::Options { timeout: ASKING_TIMEOUT, ..Default::default() };
@@ -161,13 +160,24 @@ impl ClusterDirectory {
         saved.into_iter().chain(has_nodes.then(empty).flatten()).collect()
     }
 
+    /// Takes over from the store, which is about to be removed, whose logs are this directory's.
+    pub(super) fn note_clusters(&self) -> Result<()> {
+        let (mut record, stored) = (self.record()?, self.stored().unwrap_or_default());
+        record.clusters.extend(stored.given_up.iter().map(|it| it.cluster).chain(stored.named_cluster()));
+        if record.roots.is_empty() { Ok(()) } else { self.write_record(record) }
+    }
+
     /// Follows the end of the nodes.
     pub(super) fn dispose_of_logs(&self, fate: Fate, spent: &[u64]) -> Result<()> {
         let mut record = self.record()?;
-        let mut logs = Vec::new();
+        let (mut logs, own_folders) = (Vec::new(), self.log_folders_with(&BTreeSet::new())?);
         for folder in self.log_folders()? {
             let Some(mut log) = UnusedLog::take(&folder)? else { continue };
-            if fate == Fate::Discarded || (log.is_blank()? && record.keeping.is_none()) {
+            if !own_folders.contains(&folder)
+                && log.cluster().is_some_and(|it| !record.clusters.contains(&it))
+            {
+                continue;
+            } else if fate == Fate::Discarded || (log.is_blank()? && record.keeping.is_none()) {
                 log.remove()?;
             } else {
                 logs.push((folder, log));

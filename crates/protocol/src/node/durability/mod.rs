@@ -196,10 +196,14 @@ impl Receipts {
             issuer.issue((now, floor_lag), survey, last.as_deref(), &self.changes, &mut tidings.wanted);
         let is_mending = replica.metadata().is_some_and(|it| it.is_mending);
         let sequencer = replica.sequencer().expect("only the sequencer leads");
-        // P21: the copies are waited for as long as they are being made, and the disks as long as none is known to be bad.
+        // P21: the copies are waited for as long as they are being made. The disks are waited for unless they cannot
+        // succeed, because one is bad, or because a copy has no room.
+        let is_vain = || survey.has_bad_disk() || issuer.waited(now) >= DISK_LAG_MAX;
         sequencer.is_mended = is_mending
-            && (!survey.map.is_rebuilding() || survey.map.short_shards() == 0)
-            && (tidings.durable.is_some() || survey.has_bad_disk() || issuer.waited(now) >= DISK_LAG_MAX);
+            && match survey.map.short_shards() {
+                0 => tidings.durable.is_some() || is_vain(),
+                _ => !survey.map.is_rebuilding(),
+            };
         tidings.durable.into_iter().for_each(|durable| sequencer.publish_durable(durable));
         issue.into_iter().for_each(|issue| sequencer.issue(issue));
     }

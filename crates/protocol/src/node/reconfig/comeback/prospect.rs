@@ -49,7 +49,10 @@ impl Findings<'_> {
             {
                 true
             }
-            Some(_) => !verdict.is_proven && !verdict.outsiders.is_empty(),
+            Some(_) => {
+                let may_have_others = verdict.may_be_outdated && verdict.later_checkpoint.is_none();
+                !verdict.is_proven && (may_have_others || !verdict.outsiders.is_empty())
+            }
             None => {
                 are_logs_away
                     || self

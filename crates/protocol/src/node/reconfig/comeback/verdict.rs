@@ -2,6 +2,7 @@
 
 use super::findings::{Findings, is_among, list};
 use crate::map::{COPIES, Map, Member, machines};
+use crate::model::history::History;
 use crate::model::ids::{CutNumber, MemberIndex, NodeId};
 use crate::model::job::StateId;
 use crate::model::reach::Origin;
@@ -49,7 +50,7 @@ impl Findings<'_> {
     fn blank_receipt(&self) -> Option<Arc<Receipt>> {
         let (history, epoch, carrier) = match self.map {
             Some(map) => (map.history, map.epoch, map.began),
-            None => (self.stored.history, Default::default(), CutNumber(0)),
+            None => (History::FIRST, Default::default(), CutNumber(0)),
         };
         let (number, [roll, former]) = (ReceiptNumber { history, epoch, carrier }, Default::default());
         let (claim, earlier, foundings) = (Claim::default(), Vec::new(), Vec::new());
@@ -93,7 +94,7 @@ impl Findings<'_> {
         }
         let (checkpoint_beyond, replacement) =
             (self.checkpoint_beyond(&receipt, cut), self.replacement(&receipt));
-        let may_be_outdated = replacement.is_some() || self.is_passed_over(&found);
+        let may_be_outdated = replacement.is_some() || self.is_passed_over(&found, has_majority);
         if let Some(checkpoint) = checkpoint_beyond.filter(|_| !is_forced) {
             return Err(format!("checkpoint {checkpoint} has later updates than the redo logs"));
         } else if may_be_outdated && !is_forced && Rule::P10.holds() {
@@ -202,10 +203,15 @@ impl Findings<'_> {
         marks.filter(|it| it.is_of_cluster(receipt.made_in().cluster)).max()
     }
 
-    /// P19: whether the store has gone back, or else the logs are from before a time without them. Nothing here tells which.
-    fn is_passed_over(&self, found: &[&Stock]) -> bool {
-        let has_sign = self.stored.stopped.is_some() || found.iter().any(|it| it.is_passed_over);
-        has_sign && self.map.is_none() && !self.stored.awaits_redo_logs()
+    /// P19: whether the logs may be from before a time without them. A mark is also left by a start with the wrong options,
+    /// so it counts unless the store names these logs, and they `have_majority`.
+    fn is_passed_over(&self, found: &[&Stock], have_majority: bool) -> bool {
+        let is_marked = found.iter().any(|it| it.is_passed_over);
+        match self.map {
+            Some(map) if !map.keeps_logs() => true,
+            None if !self.stored.awaits_redo_logs() => is_marked || self.stored.stopped.is_some(),
+            _ => is_marked && !have_majority,
+        }
     }
 
     /// P10: going back may undo acknowledged updates, so it happens by itself only if no node and no disk can still have them.

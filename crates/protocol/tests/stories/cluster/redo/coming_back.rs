@@ -288,6 +288,7 @@ fn three_old_disks_take_it_behind_its_receipt_only_by_force() {
     story.disks.extend([1, 2, 3].map(|node| (node, old[&node].after_power_cut())));
     story.reboot(&ALL);
     assert_eq!(story.await_operator().options, ["--force"]);
+    assert!(story.await_operator().is_last_resort);
     assert!(story.refusal_of(&[]).contains("lack updates which were durable"));
     story.order(&[], Order { is_forced: true, ..Order::default() });
     assert!(story.await_comeback() < durable);

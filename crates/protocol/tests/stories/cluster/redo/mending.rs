@@ -45,6 +45,19 @@ fn and_until_every_shard_is_in_three_memories() {
     assert_eq!(story.rig.map().short_shards(), 0);
 }
 
+#[test]
+fn a_copy_that_has_no_room_keeps_no_change_waiting() {
+    let mut story = Story::new(3, roomy());
+    story.await_all_durable();
+    let (old, network) = (story.rig.map().cluster, story.rig.now_ms);
+    story.cut_power_of(&[1, 2, 3]);
+    story.reboot(&[1, 2]);
+    story.rig.start_as(3, |member| (member.network, member.memory_bytes) = (network, 0));
+    story.await_that(15_000, |story| story.rig.map().cluster != old);
+    story.await_that(3000, |story| !story.is_mending());
+    assert!(story.rig.map().short_shards() > 0);
+}
+
 /// The one shard is on nodes 1, 2 and 3.
 #[test]
 fn a_bad_disk_keeps_no_change_waiting_and_fills_no_other() {

@@ -3,6 +3,7 @@
 use super::coming_back::{ALL, roomy};
 use super::*;
 use farline_protocol::map::Configuration;
+use farline_protocol::redo::Label;
 use farline_protocol::wire::comeback::{Order, Step};
 
 stories! {
@@ -120,6 +121,33 @@ fn a_stop_before_anything_is_durable_anew_leaves_no_vacancy() {
         !prospect.is_vacant && !prospect.is_last_resort && prospect.recovery_loses.is_some(),
         "{prospect:?}"
     );
+}
+
+#[test]
+fn a_cluster_whose_logs_have_gone_since_its_stop_can_begin_empty() {
+    let mut story = Story::with_five();
+    story.cut_power_of(&ALL);
+    story.rig.configuration = story.rig.configuration.without_nodes();
+    story.disks.clear();
+    story.reboot(&ALL);
+    assert!(story.await_operator().is_last_resort);
+    story.order(&[], Order { is_empty: true, ..Order::default() });
+    story.await_that(8000, |story| story.rig.configuration.map().is_some());
+}
+
+#[test]
+fn a_log_that_has_been_passed_over_is_a_last_resort_unless_most_disks_bear_it_out() {
+    let mut story = three();
+    story.cut_power_of(&[1, 2, 3]);
+    Label::pass_over(story.disk(3)).unwrap();
+    let others = [1, 2].map(|node| (node, story.disks.remove(&node).unwrap()));
+    story.reboot(&[1, 2, 3]);
+    let prospect = story.await_operator();
+    assert!(prospect.is_last_resort && prospect.options.contains(&"--force".into()), "{prospect:?}");
+    story.cut_power_of(&[1, 2]);
+    story.disks.extend(others);
+    story.reboot(&[1, 2]);
+    story.await_comeback();
 }
 
 #[test]
