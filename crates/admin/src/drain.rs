@@ -1,10 +1,14 @@
-//! Asks a node to drain, and finds out whether it does.
+//! Asks a node to drain, finds out whether it does, and makes up for the copies of a checkpoint that leave with it.
 
+use crate::checkpoint::{self, Checkpoint, KEEP, Kind};
+use crate::jobs::Progress;
 use crate::restore::members::probe;
+use crate::{schedule, uncounted};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
-use farline_protocol::map::{Map, Member};
+use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::Epoch;
+use farline_protocol::model::job::{ALREADY_SCANNING, NO_TABLES};
 use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT};
 use farline_protocol::wire::message::{Rejection, Request, Response, Status};
 use std::io::ErrorKind;
@@ -77,6 +81,31 @@ pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
         }
         std::thread::sleep(PROBE_INTERVAL);
     }
+}
+
+/// Takes a checkpoint if the members lack a copy of the last one, as they do once a node has left. It counts as scheduled,
+/// so it replaces none that somebody has asked for.
+pub fn renew_checkpoint(
+    client: &mut Client,
+    mut observe: impl FnMut(Progress),
+) -> Result<Option<Checkpoint>> {
+    let is_due = |client: &mut Client| {
+        client.tables()?;
+        let listing = uncounted::list(client)?;
+        Ok::<_, Error>(listing.confirmed().first().is_some_and(|&last| listing.copies(last) < COPIES))
+    };
+    while is_due(client)? {
+        let taken = schedule::holding(client, &mut observe, |client, observe| {
+            checkpoint::checkpoint(client, Kind::Scheduled, KEEP, observe)
+        });
+        match taken {
+            Err(error) if error.to_string().contains(NO_TABLES) => break,
+            // That of another drain may do for both.
+            Err(error) if error.to_string().contains(ALREADY_SCANNING) => std::thread::sleep(SILENCE_LIMIT),
+            taken => return taken.map(Some),
+        }
+    }
+    Ok(None)
 }
 
 /// A node with no shards may be drained between two looks, and the map then lacks it just as it lacks one that was lost.

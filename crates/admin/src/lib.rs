@@ -50,6 +50,7 @@ pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
 pub use checksum::verify_perhaps_old;
 #[cfg(feature = "local")]
 pub use disks::{DiskVerification, VerifiedDisk, verify_disks, verify_disks_alone};
+pub use drain::renew_checkpoint;
 pub use etcd::{active_nodes, await_handover, is_draining, nodes_known_here};
 pub use farline_protocol::model::activity::{
     Activity, BusyRecord, ClientTotals, Eviction, TableTotals, Totals, Waits,
@@ -89,7 +90,8 @@ pub trait Admin {
     fn status(&mut self) -> Result<Status>;
 
     /// Has the member at `address` hand its shards over to the others while it goes on serving. It leaves
-    /// the map, and its process ends, when they have them. Its copies of checkpoints do not move, so take a new one.
+    /// the map, and its process ends, when they have them. Its copies of checkpoints do not move, so
+    /// call [`renew_checkpoint`] once it has left.
     fn drain(&mut self, address: SocketAddr) -> Result<()>;
 
     /// Writes one committed state of all tables to the nodes' disks, while updates go on. The state has

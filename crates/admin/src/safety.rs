@@ -1,10 +1,11 @@
 //! What a status says of the records' safety: the last checkpoint, and whether nodes have restarted and lost their memory.
 
+use crate::catalogue::time_of;
 use crate::jobs;
 use farline::{Client, Result};
-use farline_protocol::map::Map;
+use farline_protocol::map::{COPIES, Map};
 use farline_protocol::model::ids::MemberIndex;
-use farline_protocol::model::job::{Job, JobResult};
+use farline_protocol::model::job::{Folder, Job, JobResult, Present, Saved, StateId};
 use farline_protocol::wire::message::Report;
 use serde::Serialize;
 use std::net::SocketAddr;
@@ -18,6 +19,9 @@ pub struct CheckpointStatus {
     pub unix_milliseconds: Option<u64>,
     /// Whether the cluster took that one, or was restored from it.
     pub is_own: bool,
+    /// After an outage without logs: the name and the time of the one with the cluster's last saved state, if the disks tell.
+    #[serde(skip)]
+    pub to_restore: Option<(String, u64)>,
     /// How long after one the next is taken unasked, if it is.
     pub interval_seconds: Option<f64>,
     /// Why one has failed, if none has been confirmed since.
@@ -59,6 +63,7 @@ impl CheckpointStatus {
             last: newest.map(|state| state.to_string()),
             unix_milliseconds: informed().filter_map(|(_, saving)| saving.unix_milliseconds).min(),
             is_own: informed().any(|(_, saving)| saving.is_own),
+            to_restore: None,
             interval_seconds: sequencer
                 .or(all().map(|(_, it)| it).next())
                 .and_then(|it| it.interval_seconds)
@@ -68,22 +73,53 @@ impl CheckpointStatus {
         }
     }
 
-    /// A node reports what was on its disk when it started. This finds what has been put there since.
-    pub(crate) fn search_disks(&mut self, client: &mut Client, nodes: &[SocketAddr]) -> Result<()> {
-        let lists = nodes.iter().map(|&node| (node, Job::List { others: Vec::new(), described: None }));
-        let listed = jobs::try_jobs(client, "listing", lists, &mut |_| {})?.finished;
-        let folders = listed.into_iter().flat_map(|(_, result)| match result {
-            JobResult::Listed { folders, .. } => folders,
-            _ => Vec::new(),
-        });
-        let newest = folders.filter(|it| it.confirmed).max_by_key(|it| it.state);
-        (self.last, self.unix_milliseconds) =
-            newest.map(|it| (it.state.to_string(), it.unix_milliseconds)).unzip();
+    /// Finds what is to be restored after an outage. A node reports only what was on its disk when it started, so this also
+    /// finds what has been put there since.
+    pub(crate) fn search_disks(&mut self, client: &mut Client, map: &Map, reports: &Reports) -> Result<()> {
+        let nodes = map.members.iter().zip(reports).filter(|(_, report)| report.is_some());
+        let lists = nodes.map(|(it, _)| (it.address, Job::List { others: Vec::new(), described: None }));
+        let (mut found, mut restores) = (Vec::new(), Vec::new());
+        for (_, result) in jobs::try_jobs(client, "listing", lists, &mut |_| {})?.finished {
+            if let JobResult::Listed { folders, present, .. } = result {
+                found.extend(folders.into_iter().filter(|it| it.confirmed));
+                // A member that lives dates its state at the end of time.
+                restores.extend(present.filter(|it| it.state.unix_milliseconds < u64::MAX));
+            }
+        }
+        let describe = |state: StateId| (state.to_string(), time_of(state, &found));
+        self.to_restore = last_saved(map, &found, &restores).map(describe);
+        if let Some(newest) = found.iter().map(|it| it.state).max().filter(|_| self.last.is_none()) {
+            (self.last, self.unix_milliseconds) = Some(describe(newest)).unzip();
+        }
         Ok(())
     }
 }
 
+/// The checkpoint that the cluster of `map` has last taken or restored, unless anything shows that more has happened since.
+fn last_saved(map: &Map, found: &[Folder], restores: &[Present]) -> Option<StateId> {
+    let is_own = |state: StateId| state.is_of_cluster(map.cluster);
+    let taken = found.iter().map(|it| (it.state, it.state));
+    let restored = restores.iter().filter_map(|it| Some((it.state, it.restored_from?)));
+    let own = taken.chain(restored).filter(|&(moment, _)| is_own(moment));
+    let (moment, checkpoint) = own.max_by_key(|&(it, _)| (it.epoch, it.cut, it.unix_milliseconds))?;
+    let mut folders = found.iter().filter(|it| it.state == checkpoint).peekable();
+    let is_found = folders.peek().is_some();
+    // What was saved after a checkpoint that has been restored was given up by that.
+    let has_sequel = folders.any(|it| match it.sequel {
+        Some(Saved::Checkpoint(next)) => next > moment,
+        Some(Saved::NoTables) => moment == checkpoint,
+        None => false,
+    });
+    let is_replaced = restores.iter().any(|it| !is_own(it.state) && it.state > moment);
+    (is_found && !has_sequel && !is_replaced && map.is_history_of(moment)).then_some(checkpoint)
+}
+
 impl Outage {
+    /// Whether so many are silent that a whole checkpoint may be on their disks alone.
+    pub fn may_hide_a_checkpoint(&self) -> bool {
+        self.silent.len() >= COPIES
+    }
+
     pub(crate) fn of(map: &Map, reports: &Reports) -> Option<Outage> {
         let is_itself =
             |it: MemberIndex| Some(reports[it.index()].as_ref()?.node == map.members[it.index()].id);

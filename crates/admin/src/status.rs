@@ -303,9 +303,8 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
         report.as_ref().is_some_and(|it| it.node != member.id && it.activity.epoch.is_some())
     };
     let outage = outage.filter(|_| !map.members.iter().zip(&reports).any(serves_another));
-    // The advice would be to do without the records.
-    if let Some(outage) = outage.as_ref().filter(|_| checkpoint.last.is_none()) {
-        checkpoint.search_disks(client, &outage.restarted)?;
+    if outage.is_some() && (checkpoint.last.is_none() || !map.keeps_logs()) {
+        checkpoint.search_disks(client, &map, &reports)?;
     }
     let sequencers = reports[map.sequencer().index()].as_mut();
     let durability = sequencers.and_then(|report| report.durability.take()).map(|it| *it);

@@ -58,6 +58,8 @@ pub(crate) fn list(client: &mut Client) -> Result<Listing> {
         let JobResult::Listed { saving, folders, present, has_data, .. } = result else {
             return Err(jobs::unexpected(result));
         };
+        // A node that has just been restarted tells of its last restore.
+        let present = present.filter(|it| it.state.is_of_cluster(map.cluster));
         listing.present = listing.present.into_iter().chain(present).max_by_key(|it| it.state.cut);
         listing.disks.insert(address, has_data);
         listing.saving.extend(saving.map(|(job, state)| (address, job, state)));

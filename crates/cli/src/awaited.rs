@@ -23,15 +23,16 @@ pub fn explain(
     lines.extend(
         failure.iter().map(|it| format!("the last try FAILED, and `farline start` tries again: {it}")),
     );
-    lines.push(format!(
-        "unless a restore is running, this brings them back, and with only --empty it does without them:\n  \
-         farline restore --cluster {}{}",
-        quoted(cluster),
-        match checkpoint.as_ref().filter(|_| other.is_none()) {
-            Some(_) => String::new(),
-            None =>
-                format!(" --checkpoint {}", last_on_disk.max(checkpoint.as_ref()).map_or("NAME", |it| it)),
-        }
-    ));
+    let restore = format!("farline restore --cluster {}", quoted(cluster));
+    // Any other on the disks may be another cluster's, or the one that the restore was to give up.
+    lines.push(match checkpoint.as_ref().filter(|_| other.is_none()) {
+        Some(_) => format!(
+            "unless a restore is running, this brings them back, and with only --empty it does without them:\n  {restore}"
+        ),
+        None => format!(
+            "unless a restore is running, `{restore} --checkpoint NAME` brings back one from `farline checkpoint list`, \
+             and with only --empty it does without them"
+        ),
+    });
     lines.join("\n")
 }

@@ -5,14 +5,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use farline::Error;
 use farline::rpc::Rpc;
+use farline::{Client, Error};
 use farline_admin::Admin;
 use farline_workers::println;
 
 use crate::arguments::resolve;
 use crate::cluster::ClusterArguments;
-use crate::{exit, progress, sync};
+use crate::{checkpoint, exit, progress, sync};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A move is planned within a second, if there is anywhere to move to.
@@ -48,9 +48,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 sync::wait(&mut client, None).map_err(Error::into_partial)?;
             }
             println!("{address} has left the cluster, which has {} nodes", status.nodes.len());
-            println!(
-                "its copies of checkpoints have not moved, so keep its --data until you have taken a new checkpoint"
-            );
             farline_admin::await_handover(arguments.cluster.required()?, address, || {
                 println!("leave its machine running until it has handed over its member of etcd");
             })?;
@@ -65,7 +62,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     "a node was lost meanwhile: {short} shards have fewer than three complete replicas"
                 )));
             }
-            return Ok(());
+            return renew_checkpoint(&mut client);
         };
         // No map calls a drain off, so this one has joined since.
         if !node.draining {
@@ -90,4 +87,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         thread::sleep(LOOK_INTERVAL);
     }
+}
+
+fn renew_checkpoint(client: &mut Client) -> Result<()> {
+    let started = Instant::now();
+    let renewed = farline_admin::renew_checkpoint(client, progress::observer()).map_err(|error| {
+        Error::Partial(format!(
+            "keep its --data until you have taken a checkpoint, since none could be taken: {error}"
+        ))
+    })?;
+    renewed.inspect(|it| checkpoint::print(it, started));
+    println!(
+        "its copies of earlier checkpoints have not moved, so keep its --data if you may want one of those"
+    );
+    Ok(())
 }

@@ -31,9 +31,9 @@ pub fn describe(status: &CheckpointStatus) -> Vec<String> {
     [format!("{last}; {next}{lack}")].into_iter().chain(failure).collect()
 }
 
-/// What has happened, with the command that mends it in the last line.
+/// What has happened, with the way on in the last line.
 pub fn explain(
-    Outage { restarted, silent, survivors }: &Outage,
+    outage @ Outage { restarted, silent, survivors }: &Outage,
     checkpoint: &CheckpointStatus,
     cluster: &str,
 ) -> String {
@@ -51,37 +51,46 @@ pub fn explain(
     }
     let options = format!("{} --confirm-ended", if count == all { "" } else { " --force" });
     let salvage = format!("farline salvage --cluster {}", quoted(cluster));
-    match restoring(checkpoint, cluster, &options) {
-        Some(restoring) => {
-            lines.extend(
-                (*survivors > 0).then(|| format!("`{salvage}` shows how to go on without the lost records")),
-            );
-            lines.push(format!("once you are sure that the old processes have ended, {restoring}"));
-        }
-        None if *survivors == 0 => lines.push(format!(
-            "these nodes find no checkpoint, so if no disk with one is away, and the old processes have ended, this begins again \
-             with no tables:\n  farline restore --cluster {} --empty{options}",
-            quoted(cluster)
-        )),
-        None => lines.push(format!(
-            "these nodes have no checkpoint, so this shows how to go on without the records:\n  {salvage}"
-        )),
+    let restore = |source: &str| format!("farline restore --cluster {} {source}{options}", quoted(cluster));
+    // A command stands on a line of its own only if it is safe.
+    let show = |command: String| match outage.may_hide_a_checkpoint() {
+        false => format!(":\n  {command}"),
+        true => format!(", but only if the silent nodes and their disks are gone for good: `{command}`"),
+    };
+    if *survivors > 0 && checkpoint.last.is_some() {
+        lines.push(format!("`{salvage}` shows how to go on without the lost records"));
     }
+    lines.push(match &checkpoint.to_restore {
+        Some((name, taken)) => format!(
+            "once you are sure that the old processes have ended, this brings back the checkpoint {}, which is the last \
+             that the cluster took or restored{}",
+            age(*taken),
+            show(restore(&format!("--checkpoint {name}")))
+        ),
+        None if checkpoint.last.is_some() => format!(
+            "no checkpoint on these nodes is known to have the cluster's last saved state, so choose one from {}; once the \
+             old processes have ended, `{}` brings it back, and --empty in place of the name keeps no tables",
+            list(cluster),
+            restore("--checkpoint NAME")
+        ),
+        None if *survivors == 0 => format!(
+            "these nodes find no checkpoint, so if no disk with one is away, and the old processes have ended, this begins again \
+             with no tables{}",
+            show(restore("--empty"))
+        ),
+        None => format!("these nodes have no checkpoint, so this shows how to go on without the records:\n  {salvage}"),
+    });
     lines.join("\n")
 }
 
-/// The end of a sentence, and the command that restores the last checkpoint which the nodes have.
-fn restoring(checkpoint: &CheckpointStatus, cluster: &str, options: &str) -> Option<String> {
-    let (name, age) = (checkpoint.last.as_ref()?, age(checkpoint.unix_milliseconds?));
-    let command = format!("farline restore --cluster {} --checkpoint {name}{options}", quoted(cluster));
-    Some(format!(
-        "this brings back the checkpoint {age}, which is the last that these nodes find:\n  {command}"
-    ))
+fn list(cluster: &str) -> String {
+    format!("`farline checkpoint list --cluster {}`", quoted(cluster))
 }
 
-/// The same for a cluster that has begun anew with no tables.
+/// For a cluster that has begun anew with no tables. An operator has wanted that, so no restore is advised.
 pub fn offer(checkpoint: &CheckpointStatus, cluster: &str) -> Option<String> {
-    restoring(checkpoint, cluster, "").filter(|_| !checkpoint.is_own)
+    let has_others = checkpoint.last.is_some() && !checkpoint.is_own;
+    has_others.then(|| format!("{} shows what earlier clusters have left on its disks", list(cluster)))
 }
 
 /// As one word for a shell.

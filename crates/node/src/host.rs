@@ -111,8 +111,6 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let id = NodeId(getrandom::u64().map_err(anyhow::Error::msg)?);
     let checkpoint_store =
         CheckpointStore::new(cluster.clone(), id, options.data.as_deref(), options.scheduling)?;
-    settings.checkpoints =
-        options.data.as_deref().map(crate::checkpoint_store::marked_checkpoints).unwrap_or_default();
     let waker = Waker::new()?;
     options.data.iter().try_for_each(|data| note_use(data, options.redo.as_deref()))?;
     let start_log = |(path, sizes)| {
@@ -256,6 +254,9 @@ impl Host {
         let (mut denials, mut trailing_log) = (Denials::default(), TrailingLog::default());
         let mut attestation = None;
         loop {
+            if let Some(checkpoints) = self.checkpoint_store.changed_checkpoints() {
+                self.node.note_checkpoints(checkpoints);
+            }
             self.responses_in_turn = 0;
             let has_more_rpcs = self.take_rpcs();
             // A copy would answer as this member, and could be sealed in its place while the original serves on.

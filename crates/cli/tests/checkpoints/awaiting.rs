@@ -16,7 +16,7 @@ use crate::lab::Lab;
 use crate::stopping::{await_service, spawn_nodes, start_nodes};
 
 /// Nodes that were started by hand serve one record.
-fn serving() -> (Lab, Vec<Child>) {
+pub fn serving() -> (Lab, Vec<Child>) {
     let lab = Lab { sandbox: Sandbox::without_log() };
     succeed(&mut lab.farline("secret"));
     // No other test takes these addresses while the power is off.
@@ -66,7 +66,7 @@ fn after_a_power_cut_the_list_finds_nodes_at_new_addresses() {
 }
 
 /// Returns what `status` then says.
-fn cut_power_and_restart(lab: &Lab, nodes: &mut Vec<Child>) -> String {
+pub fn cut_power_and_restart(lab: &Lab, nodes: &mut Vec<Child>) -> String {
     let members = lab.map().members;
     lab.cut_power();
     let options = |node: usize| format!("--data data-{node} --listen {}", members[node].address);

@@ -27,7 +27,7 @@ fn a_checkpoint_does_not_count_on_a_node_that_is_draining() {
 fn a_drain_says_that_checkpoints_stay_behind() {
     let lab = Lab::new(4);
     let printed = succeed(&mut lab.farline(&format!("drain {}", member(&lab, 0).address)));
-    assert!(printed.contains("keep its --data until you have taken a new checkpoint"), "{printed}");
+    assert!(printed.contains("earlier checkpoints have not moved, so keep its --data"), "{printed}");
 }
 
 #[test]

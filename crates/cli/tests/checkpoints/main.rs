@@ -1,5 +1,6 @@
 //! Checkpoints, restores, verification and draining, on real clusters.
 
+mod advice;
 mod awaiting;
 mod choosing;
 #[path = "../common/mod.rs"]
@@ -15,8 +16,10 @@ mod histories;
 mod keeping;
 mod lab;
 mod lineage;
+mod marks;
 mod melee;
 mod one_table;
+mod outlasting;
 mod overlapping;
 mod quota;
 mod ranking;

@@ -7,14 +7,15 @@
 
 use super::format::{CONFIRMED, DRAFT, MANIFEST, Manifest, RECORDS, WITHHELD};
 use super::mark::Mark;
+use super::marked::{self, MarkedCheckpoints};
 use super::reservations::Reservations;
-use super::sequel;
+use super::{restored, sequel};
 use crate::FolderLock;
 use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
-use farline_protocol::model::job::{Folder, JobResult, Marked, Present, Retention, Saved, StateId};
+use farline_protocol::model::job::{Folder, JobResult, Present, Retention, Saved, StateId};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
@@ -33,7 +34,8 @@ pub struct DataDirectory {
     handle: Mutex<FolderLock>,
     /// For the node's thread, which must not wait for the disk.
     newest: Mutex<Option<(StateId, u64)>>,
-    /// Nobody waits for the disk with this lock either.
+    /// Nobody waits for the disk with these locks either.
+    marked: Mutex<MarkedCheckpoints>,
     reservations: Mutex<Reservations>,
 }
 
@@ -61,6 +63,7 @@ impl DataDirectory {
                 place: Place::of(path, cluster)?,
                 handle: Mutex::new(handle),
                 newest,
+                marked: Mutex::new(MarkedCheckpoints::read(path)?),
                 reservations: Mutex::default(),
             })
         };
@@ -74,6 +77,10 @@ impl DataDirectory {
     /// With [when it was taken](Folder::unix_milliseconds).
     pub fn newest(&self) -> MutexGuard<'_, Option<(StateId, u64)>> {
         self.newest.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn marked(&self) -> MutexGuard<'_, MarkedCheckpoints> {
+        self.marked.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn reservations(&self) -> MutexGuard<'_, Reservations> {
@@ -139,6 +146,8 @@ impl DataDirectory {
             .and_then(|()| fs::rename(&draft, name))
             .and_then(|()| sync(&folder))
             .with_context(|| format!("cannot mark {}", folder.display()))?;
+        let marked = marked::describe(state, &folder);
+        self.marked().insert(marked);
         let (taken, mut newest) = (time_of(state, &folder), self.newest());
         *newest = newest.max(Some((state, taken)));
         Ok(())
@@ -159,7 +168,7 @@ impl DataDirectory {
         let origins = state.origins(restored_from, lineage);
         let earlier_origins = Vec::from_iter(origins.iter().copied().filter(|&it| Some(it) != restored_from));
         // Some nodes may have dropped out since it was marked.
-        let marked @ Mark { is_scheduled, last_change, .. } = Mark::read(&folder);
+        let marked @ Mark { is_scheduled, last_change, .. } = Mark::read(state, &folder);
         let mark = Mark { copies, is_scheduled, last_change, uncounted: uncounted.to_vec(), earlier_origins };
         if mark != marked {
             self.confirm(state, &mark)?;
@@ -169,7 +178,7 @@ impl DataDirectory {
         kept.extend(spared);
         let removed = self.remove(|other, folder| {
             // A checkpoint that went on without this folder's mark is short of a copy.
-            let its_copies = if is_confirmed(folder) { Mark::read(folder).copies } else { COPIES - 1 };
+            let its_copies = if is_confirmed(folder) { Mark::read(other, folder).copies } else { COPIES - 1 };
             state.has_come_of(other, &origins)
                 && (confirmed.contains(&other) || !(is_scheduled || is_confirmed(folder)))
                 && its_copies <= copies
@@ -185,6 +194,15 @@ impl DataDirectory {
         let mut earlier = folders(&self.place.path())?;
         earlier.retain(|(state, _)| is_displaced(*state));
         earlier.iter().try_for_each(|(_, folder)| sequel::note(folder, saved))
+    }
+
+    /// Notes a restore in every folder. One note is enough, so a disk without room for it holds no restore up.
+    pub fn note_restore(&self, present: Present) {
+        let _lock = self.lock();
+        let note = |(_, folder): &(_, PathBuf)| restored::note(folder, present);
+        if let Err(error) = folders(&self.place.path()).and_then(|all| all.iter().try_for_each(note)) {
+            tracing::warn!("the restore has not been noted: {error:#}");
+        }
     }
 
     /// What its disk has beyond the reserve, if that says.
@@ -203,7 +221,10 @@ impl DataDirectory {
             // The mark goes first, so that half a folder is not taken for a damaged checkpoint.
             let unmarked =
                 if is_confirmed(&folder) { fs::remove_file(folder.join(CONFIRMED)) } else { Ok(()) };
-            let removed = unmarked.and_then(|()| fs::remove_dir_all(&folder));
+            let removed = unmarked.and_then(|()| {
+                self.marked().remove(state);
+                fs::remove_dir_all(&folder)
+            });
             self.reservations().end_removal();
             removed.with_context(|| format!("cannot remove {}", folder.display()))?;
         }
@@ -223,7 +244,7 @@ fn has(folder: &Path, file: &str) -> bool {
     !fs::symlink_metadata(folder.join(file)).is_err_and(|cause| cause.kind() == ErrorKind::NotFound)
 }
 
-fn is_confirmed(folder: &Path) -> bool {
+pub fn is_confirmed(folder: &Path) -> bool {
     has(folder, CONFIRMED)
 }
 
@@ -264,6 +285,12 @@ fn is_a_level_off(directory: &Path) -> bool {
 
 /// The checkpoints' folders in a directory; none if it is missing, or a file.
 fn folders(directory: &Path) -> Result<Vec<(StateId, PathBuf)>> {
+    let folder = |(state, path): (_, PathBuf)| is_directory(&path).map(|is| is.then_some((state, path)));
+    candidates(directory)?.into_iter().filter_map(|it| folder(it).transpose()).collect()
+}
+
+/// Whatever has the name of one.
+pub fn candidates(directory: &Path) -> Result<Vec<(StateId, PathBuf)>> {
     let paths: io::Result<Vec<_>> =
         fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
     if paths.is_err() && !is_directory(directory)? {
@@ -271,25 +298,13 @@ fn folders(directory: &Path) -> Result<Vec<(StateId, PathBuf)>> {
     }
     let paths = paths.with_context(|| format!("cannot list {}", directory.display()))?;
     let state = |path: &PathBuf| path.file_name()?.to_str()?.strip_prefix(PREFIX)?.parse::<StateId>().ok();
-    let is_candidate = |path: &PathBuf| state(path).is_some() && !is_planted(path, directory);
-    let found = directories_among(paths.into_iter().filter(is_candidate))?;
-    Ok(found.into_iter().filter_map(|path| Some((state(&path)?, path))).collect())
+    let named = paths.into_iter().filter_map(|path| Some((state(&path)?, path)));
+    Ok(named.filter(|(_, path)| !is_planted(path, directory)).collect())
 }
 
 /// The checkpoints that are marked as confirmed in a data directory.
 pub fn confirmed_checkpoints(directory: &Path) -> Result<impl Iterator<Item = StateId> + use<>> {
     Ok(folders(directory)?.into_iter().filter(|(_, folder)| is_confirmed(folder)).map(|(state, _)| state))
-}
-
-/// The same, with what tells whether a redo log is older.
-pub fn marked_checkpoints(directory: &Path) -> Vec<Marked> {
-    let describe = |(state, folder): (StateId, PathBuf)| {
-        let Mark { last_change, earlier_origins: mut origins, .. } = Mark::read(&folder);
-        origins.extend(Manifest::read(&folder).ok().and_then(|manifest| manifest.restored_from));
-        Marked { state, last_change, origins }
-    };
-    let folders = folders(directory).unwrap_or_default().into_iter();
-    folders.filter(|(_, folder)| is_confirmed(folder)).map(describe).collect()
 }
 
 /// Removes every checkpoint from a data directory, and nothing else. It fails if a node is using that.
@@ -343,7 +358,7 @@ pub fn list(
             {
                 contents.tables.clear();
             }
-            let Mark { copies, is_scheduled, uncounted, earlier_origins, .. } = Mark::read(&path);
+            let Mark { copies, is_scheduled, uncounted, earlier_origins, .. } = Mark::read(state, &path);
             found.push(Folder {
                 unix_milliseconds: time_of(state, &path),
                 sequel: sequel::read(&path),
@@ -359,6 +374,9 @@ pub fn list(
             });
         }
     }
+    let noted =
+        found.iter().filter(|it| present.is_none() && it.confirmed).filter_map(|it| restored::read(&it.path));
+    let present = present.or(noted.max_by_key(|it| it.state));
     let level_off = others.iter().find(|it| is_a_level_off(it)).cloned();
     Ok(JobResult::Listed { level_off, saving, folders: found, directories: others, present, has_data })
 }

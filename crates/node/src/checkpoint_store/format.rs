@@ -7,6 +7,7 @@
 //! confirmed   the mark: every shard had been synced. `folders` says what is in it
 //! withheld    if it is there, a later checkpoint found no mark, and none may be made any more
 //! sequel      if it is there, what the cluster has saved next. `sequel` says what is in it
+//! restored    if it is there, the last restore on this disk. `restored` says what is in it
 //! ```
 //!
 //! The manifest has each block's size and hash, so damage to a block costs that shard and no other.
@@ -26,7 +27,9 @@ pub const CONFIRMED: &str = "confirmed";
 pub const DRAFT: &str = "confirming";
 pub const WITHHELD: &str = "withheld";
 pub const SEQUEL: &str = "sequel";
-pub const SEQUEL_DRAFT: &str = "sequel-draft";
+pub const RESTORED: &str = "restored";
+/// A note has this name until it is whole.
+pub const NOTE_DRAFT: &str = "sequel-draft";
 
 pub const ID_BYTES: usize = 8;
 pub const BLOCK_BYTES_MAX: usize = 1 << 20;

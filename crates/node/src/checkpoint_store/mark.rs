@@ -26,8 +26,13 @@ pub struct Mark {
 }
 
 impl Mark {
-    pub fn read(folder: &Path) -> Mark {
-        Mark::decode(&std::fs::read_to_string(folder.join(CONFIRMED)).unwrap_or_default())
+    /// If it cannot be read, the checkpoint's own last cut may have changed something.
+    pub fn read(state: StateId, folder: &Path) -> Mark {
+        let text = std::fs::read_to_string(folder.join(CONFIRMED)).ok();
+        match text.filter(|it| it.starts_with(|first: char| first.is_ascii_digit())) {
+            Some(text) => Mark::decode(&text),
+            None => Mark { last_change: Some(state.cut), ..Mark::decode("") },
+        }
     }
 
     fn decode(text: &str) -> Mark {

@@ -9,13 +9,15 @@ mod format_1;
 mod format_2;
 mod load;
 mod mark;
+mod marked;
 mod pace;
 mod reservations;
+mod restored;
 mod save;
 mod schedule;
 mod sequel;
 
-pub use folders::{confirmed_checkpoints, is_directory, marked_checkpoints, remove_checkpoints};
+pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints};
 pub use schedule::Scheduling;
 
 use crate::whereabouts::Whereabouts;
@@ -23,8 +25,8 @@ use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::job::{
-    AT_A_LIMIT, DISK_HANGS, Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saved, Saving, ScanCommand,
-    StateId, UNKNOWN_JOB,
+    AT_A_LIMIT, DISK_HANGS, Job, JobResult, Marked, NO_DATA_DIRECTORY, Present, Progress, Saved, Saving,
+    ScanCommand, StateId, UNKNOWN_JOB,
 };
 use farline_protocol::node::Node;
 use farline_protocol::node::Scan;
@@ -137,6 +139,11 @@ impl CheckpointStore {
         self.schedule.is_sequencer.store(is_sequencer, Relaxed);
     }
 
+    /// The confirmed checkpoints on the disk, unless they are as at the last call.
+    pub fn changed_checkpoints(&self) -> Option<Vec<Marked>> {
+        self.data.as_ref()?.marked().take_if_changed()
+    }
+
     pub fn report(&self, present: Option<Present>) -> Saving {
         let (newest, unix_milliseconds) = self.data.as_ref().and_then(|data| *data.newest()).unzip();
         let waited = self.schedule.timetable().waited(Instant::now());
@@ -231,7 +238,12 @@ impl CheckpointStore {
                         return folders::list(data.as_deref(), others, described, saving, present);
                     }
                     Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
-                    Job::Load { parts, tables } => load::load(&cluster, &parts, &tables, tracker)?,
+                    Job::Load { parts, tables } => {
+                        if let Some((data, restore)) = data.zip(restored::of(&parts, present)) {
+                            data.note_restore(restore);
+                        }
+                        load::load(&cluster, &parts, &tables, tracker)?
+                    }
                 }
                 Ok(JobResult::Done)
             });

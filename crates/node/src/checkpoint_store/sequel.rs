@@ -3,7 +3,7 @@
 //! Its first line is a checkpoint's name, or `no tables`. A release that does not know the file ignores it.
 
 use super::folders::{private, sync};
-use super::format::{SEQUEL, SEQUEL_DRAFT};
+use super::format::{NOTE_DRAFT, SEQUEL};
 use anyhow::{Context, Result};
 use farline_protocol::model::job::Saved;
 use std::fs::{self, File};
@@ -13,12 +13,12 @@ use std::path::Path;
 const NO_TABLES: &str = "no tables";
 const BYTES_MAX: u64 = 256;
 
-fn text(folder: &Path) -> Option<String> {
-    io::read_to_string(File::open(folder.join(SEQUEL)).ok()?.take(BYTES_MAX)).ok()
+pub fn text(folder: &Path, name: &str) -> Option<String> {
+    io::read_to_string(File::open(folder.join(name)).ok()?.take(BYTES_MAX)).ok()
 }
 
 pub fn read(folder: &Path) -> Option<Saved> {
-    match text(folder)?.lines().next()? {
+    match text(folder, SEQUEL)?.lines().next()? {
         NO_TABLES => Some(Saved::NoTables),
         name => name.parse().ok().map(Saved::Checkpoint),
     }
@@ -26,7 +26,7 @@ pub fn read(folder: &Path) -> Option<Saved> {
 
 /// The first note stays.
 pub fn note(folder: &Path, saved: Saved) -> Result<()> {
-    read(folder).map_or_else(|| write(folder, &line(saved)), |_| Ok(()))
+    read(folder).map_or_else(|| write(folder, SEQUEL, &line(saved)), |_| Ok(()))
 }
 
 fn line(saved: Saved) -> String {
@@ -36,13 +36,13 @@ fn line(saved: Saved) -> String {
     }
 }
 
-fn write(folder: &Path, text: &str) -> Result<()> {
+pub fn write(folder: &Path, name: &str, text: &str) -> Result<()> {
     private()
         .create(true)
         .truncate(true)
-        .open(folder.join(SEQUEL_DRAFT))
+        .open(folder.join(NOTE_DRAFT))
         .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
-        .and_then(|()| fs::rename(folder.join(SEQUEL_DRAFT), folder.join(SEQUEL)))
+        .and_then(|()| fs::rename(folder.join(NOTE_DRAFT), folder.join(name)))
         .and_then(|()| sync(folder))
         .with_context(|| format!("cannot write in {}", folder.display()))
 }

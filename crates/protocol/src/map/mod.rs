@@ -22,6 +22,7 @@ mod predecessor;
 mod roles;
 mod salvage;
 mod shares;
+mod states;
 mod survey;
 mod tail;
 

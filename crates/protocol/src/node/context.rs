@@ -4,7 +4,7 @@ use crate::Time;
 use crate::map::{Configuration, Map, Member, Placement, Predecessor};
 use crate::model::activity::Totals;
 use crate::model::ids::{Epoch, JobId, MemberIndex, NodeId, ShardId};
-use crate::model::job::{Job, Marked, ScanCommand};
+use crate::model::job::{Job, ScanCommand};
 use crate::model::limits::WRITERS_MAX;
 use crate::node::busiest::Busiest;
 use crate::node::delays::{Clock, Delays, Gauge, Part};
@@ -110,8 +110,6 @@ pub struct Settings {
     pub thread_pool: Option<Arc<dyn ThreadPool>>,
     /// Whether it keeps a redo log, and by which sizes. Its host must then serve the [`Feed`].
     pub redo: Option<Sizes>,
-    /// The checkpoints on its disk.
-    pub checkpoints: Vec<Marked>,
 }
 
 impl Settings {
@@ -141,7 +139,6 @@ impl Default for Settings {
             large_inboxes: WRITERS_MAX,
             thread_pool: None,
             redo: None,
-            checkpoints: Vec::new(),
         }
     }
 }

@@ -42,7 +42,7 @@ use crate::map::{Configuration, Map, Member, Opened};
 use crate::model::activity::{Activity, Totals};
 use crate::model::durability::{DiskState, Durability};
 use crate::model::ids::{CutNumber, Epoch, JobId};
-use crate::model::job::{DISCARDED, Present, Progress, RESTORING};
+use crate::model::job::{DISCARDED, Marked, Present, Progress, RESTORING};
 use crate::model::metadata::Metadata;
 use crate::model::stop::STOPPING;
 use crate::redo::Feed;
@@ -257,6 +257,11 @@ impl Node {
     pub fn present(&self) -> Option<Present> {
         let map = self.map()?;
         Some(self.replica.metadata()?.present((map.cluster, map.history, map.epoch), u64::MAX))
+    }
+
+    /// P16: learns which confirmed checkpoints its disk has now, so that no recovery passes one over.
+    pub fn note_checkpoints(&mut self, checkpoints: Vec<Marked>) {
+        self.reconfig.comeback.attending.checkpoints = checkpoints;
     }
 
     /// The last cut that it knows to have changed anything.

@@ -77,7 +77,7 @@ pub struct Attendance {
     pub sealed: Epoch,
     /// What its disk last said that it has.
     pub stock: Option<Arc<Stock>>,
-    /// The checkpoints that it had when it started.
+    /// The confirmed checkpoints on its disk.
     pub checkpoints: Vec<Marked>,
     /// What has come of the step, once that is over.
     pub result: Option<StepResult>,

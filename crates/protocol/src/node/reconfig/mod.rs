@@ -116,7 +116,7 @@ impl Reconfiguration {
         Reconfiguration {
             bootstrap: Bootstrap::new(settings),
             store: ConfigStore::default(),
-            comeback: comeback::Comeback::new(settings),
+            comeback: comeback::Comeback::default(),
             custody: Custody::default(),
             continuity: Continuity::default(),
             predecessor: settings.predecessor,

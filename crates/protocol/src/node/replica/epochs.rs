@@ -206,6 +206,10 @@ impl Replica {
             }
         }
         self.begin_metadata(&mut applier.metadata, role.map.epoch);
+        if loaded.is_none() && begins_history(old_role.as_ref(), &role.map, endings) {
+            // No checkpoint of the new history takes the place of one from before it.
+            applier.metadata.restored_from = None;
+        }
         if !role.map.makes_cuts() {
             // No cut can pin this state, and nothing changes it in this epoch.
             applier.metadata.pin_all();
@@ -286,4 +290,10 @@ impl Replica {
         (self.settled, self.handed, self.rescued) = (None, None, Rescued::default());
         (self.floor, self.tail_copies, self.legacy) = (CutNumber(0), None, None);
     }
+}
+
+/// Whether `map` is the first that a member has of its history. A newcomer can tell only by the leap of a repair's epoch.
+fn begins_history(old: Option<&Role>, map: &Map, endings: &[Ending]) -> bool {
+    let has_leapt = || endings.last().is_some_and(|it| map.epoch.0 >= it.epoch.0 + crate::map::LEAP);
+    old.map_or_else(has_leapt, |old| old.map.history != map.history)
 }

@@ -18,7 +18,7 @@ pub struct Attending {
     pub last: Option<(StepResult, Option<Arc<Stock>>)>,
     /// Itself, once it has given up the records that it had as a member of this cluster.
     pub ended_in: Option<u64>,
-    /// As its settings say.
+    /// The confirmed checkpoints on its disk, as its host has last said.
     pub checkpoints: Vec<Marked>,
 }
 

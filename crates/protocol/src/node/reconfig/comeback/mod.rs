@@ -16,7 +16,7 @@ use super::store::ConfigStore;
 use crate::Time;
 use crate::map::Configuration;
 use crate::model::ids::NodeId;
-use crate::node::context::{Settings, Shared};
+use crate::node::context::Shared;
 use crate::timing::{LEADER_PATIENCE, REPEATED_POLL_SPACING, TURN};
 use crate::wire::comeback::{Order, Phase, Prospect};
 use crate::wire::message::Response;
@@ -40,11 +40,6 @@ pub struct Comeback {
 }
 
 impl Comeback {
-    pub fn new(settings: &Settings) -> Comeback {
-        let attending = Attending { checkpoints: settings.checkpoints.clone(), ..Attending::default() };
-        Comeback { attending, ..Comeback::default() }
-    }
-
     pub fn on_response(&mut self, now: Time, label: Label, response: Option<Response>) {
         if let Some(leader) = &mut self.leader {
             leader.muster.on_response(now, label, response);

@@ -1,0 +1,14 @@
+//! Which checkpoints are of a map's own history.
+
+use super::Map;
+use crate::model::history::History;
+use crate::model::job::StateId;
+use crate::model::reach::Origin;
+
+impl Map {
+    /// Whether `state` is known to be of this cluster, with no repair since.
+    pub fn is_history_of(&self, state: StateId) -> bool {
+        state.is_of(Origin { cluster: self.cluster, history: self.history })
+            || (self.history == History::FIRST && state.is_of_cluster(self.cluster))
+    }
+}
