@@ -8,7 +8,9 @@ It was known. A tester of the operator's tools showed it on real processes.
 
 **Fix.** A node that loads a whole checkpoint first notes that in its checkpoints' folders, in a new file `restored`. After an outage `status` prints the checkpoint that the stored map's cluster has last taken or restored.
 It names none if a repair, a sequel or another cluster's restore has come since, and points to `checkpoint list`. With three silent nodes the command has no line of its own.
-A cluster that serves with no tables gets no advice to restore, and the advice for an unfinished restore no longer picks a name.
+A cluster that serves with no tables is told of an earlier cluster's checkpoint only within a sentence, and not at all if that has a sequel. The advice for an unfinished restore no longer picks a name.
+
+**A wrong first try** named no checkpoint to a cluster with no tables. Two tests showed that one is needed after the store has gone back. The disks cannot tell that case from another cluster's checkpoint, so the operator must.
 
 **Options.** Printing a command only if there is a single checkpoint would end the advice, since two are kept. A note at the end of a restore would miss one that is cut short. The store is not written by a restore into a cluster that serves.
 

@@ -13,6 +13,8 @@ That checkpoint counts as scheduled. One that counted as asked for would have re
 
 **Test.** `the_last_checkpoint_can_be_restored_after_all_holders_of_a_shard_were_drained` in `crates/cli/tests/checkpoints/outlasting.rs`.
 
+The tester's script restores the first checkpoint by name, and still fails. A copy that restores the one which `status` names passes.
+
 **Cost.** In a cluster that has a checkpoint, each drain takes as much longer as a checkpoint does, and the disks need room for up to two more.
 
 **Left.** An earlier checkpoint still needs the drained disks. The libraries' `drain` returns before the node has left, and so takes none.

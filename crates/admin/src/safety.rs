@@ -22,6 +22,9 @@ pub struct CheckpointStatus {
     /// After an outage without logs: the name and the time of the one with the cluster's last saved state, if the disks tell.
     #[serde(skip)]
     pub to_restore: Option<(String, u64)>,
+    /// If the cluster serves with no tables: the `last`, unless its own cluster is known to have saved more, or dropped all.
+    #[serde(skip)]
+    pub left_behind: Option<String>,
     /// How long after one the next is taken unasked, if it is.
     pub interval_seconds: Option<f64>,
     /// Why one has failed, if none has been confirmed since.
@@ -64,6 +67,7 @@ impl CheckpointStatus {
             unix_milliseconds: informed().filter_map(|(_, saving)| saving.unix_milliseconds).min(),
             is_own: informed().any(|(_, saving)| saving.is_own),
             to_restore: None,
+            left_behind: None,
             interval_seconds: sequencer
                 .or(all().map(|(_, it)| it).next())
                 .and_then(|it| it.interval_seconds)
@@ -73,7 +77,7 @@ impl CheckpointStatus {
         }
     }
 
-    /// Finds what is to be restored after an outage. A node reports only what was on its disk when it started, so this also
+    /// Finds what may be restored. A node reports only what was on its disk when it started, so this also
     /// finds what has been put there since.
     pub(crate) fn search_disks(&mut self, client: &mut Client, map: &Map, reports: &Reports) -> Result<()> {
         let nodes = map.members.iter().zip(reports).filter(|(_, report)| report.is_some());
@@ -88,7 +92,11 @@ impl CheckpointStatus {
         }
         let describe = |state: StateId| (state.to_string(), time_of(state, &found));
         self.to_restore = last_saved(map, &found, &restores).map(describe);
-        if let Some(newest) = found.iter().map(|it| it.state).max().filter(|_| self.last.is_none()) {
+        let newest = found.iter().map(|it| it.state).max();
+        let has_no_sequel =
+            |state: &StateId| found.iter().all(|it| it.state != *state || it.sequel.is_none());
+        self.left_behind = newest.filter(has_no_sequel).map(|it| it.to_string());
+        if let Some(newest) = newest.filter(|_| self.last.is_none()) {
             (self.last, self.unix_milliseconds) = Some(describe(newest)).unzip();
         }
         Ok(())

@@ -303,7 +303,14 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
         report.as_ref().is_some_and(|it| it.node != member.id && it.activity.epoch.is_some())
     };
     let outage = outage.filter(|_| !map.members.iter().zip(&reports).any(serves_another));
-    if outage.is_some() && (checkpoint.last.is_none() || !map.keeps_logs()) {
+    let needs_advice = match outage {
+        Some(_) => checkpoint.last.is_none() || !map.keeps_logs(),
+        None => {
+            let is_empty = client.description_or_addresses().is_ok_and(|it| it.tables.is_empty());
+            is_empty && checkpoint.last.is_some() && !checkpoint.is_own
+        }
+    };
+    if needs_advice {
         checkpoint.search_disks(client, &map, &reports)?;
     }
     let sequencers = reports[map.sequencer().index()].as_mut();

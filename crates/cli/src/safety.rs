@@ -87,10 +87,14 @@ fn list(cluster: &str) -> String {
     format!("`farline checkpoint list --cluster {}`", quoted(cluster))
 }
 
-/// For a cluster that has begun anew with no tables. An operator has wanted that, so no restore is advised.
+/// For a cluster that has begun anew with no tables. Only an operator knows whether it was meant to.
 pub fn offer(checkpoint: &CheckpointStatus, cluster: &str) -> Option<String> {
     let has_others = checkpoint.last.is_some() && !checkpoint.is_own;
-    has_others.then(|| format!("{} shows what earlier clusters have left on its disks", list(cluster)))
+    let restoring = checkpoint.left_behind.as_ref().map_or(String::new(), |name| {
+        format!("; if the last of those is the one that you want, `farline restore --cluster {} --checkpoint {name}` brings it back", quoted(cluster))
+    });
+    has_others
+        .then(|| format!("{} shows what other clusters have left on its disks{restoring}", list(cluster)))
 }
 
 /// As one word for a shell.

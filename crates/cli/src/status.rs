@@ -126,7 +126,7 @@ fn print_table(
     } else if let Some(outage) = &status.outage {
         println!("{}", safety::explain(outage, &status.checkpoint, cluster));
     } else if let Some(awaited) = awaited {
-        println!("{}", awaited::explain(awaited, status.checkpoint.last.as_ref(), cluster));
+        println!("{}", awaited::explain(awaited, &status.checkpoint, cluster));
     } else if let Some(restoring) = offer {
         println!("the cluster has begun anew, with no tables, and {restoring}");
     }

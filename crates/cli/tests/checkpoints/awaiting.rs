@@ -129,6 +129,13 @@ fn with_a_stop_forgotten(commands: &[&str]) -> (Lab, Vec<Child>) {
     (lab, nodes)
 }
 
+/// It has no line of its own, since the disks do not prove that the checkpoint is this cluster's.
+#[track_caller]
+fn run_the_offered_restore(lab: &Lab, status: &str) {
+    let command = status.split('`').find(|it| it.starts_with("farline restore")).expect(status);
+    succeed(&mut lab.sandbox.farline(command.trim_start_matches("farline ")));
+}
+
 const UPDATE: &str = "update graph 7.label=43";
 
 #[test]
@@ -163,9 +170,7 @@ fn a_plain_restore_is_refused_and_the_last_stop_is_offered_if_the_store_has_forg
         let (lab, _nodes) = with_a_stop_forgotten(commands);
         fail(&mut lab.farline("restore"), UNNAMED);
         let status = succeed(&mut lab.farline("status"));
-        succeed(
-            &mut lab.sandbox.farline(status.lines().find_map(|it| it.strip_prefix("  farline ")).unwrap()),
-        );
+        run_the_offered_restore(&lab, &status);
         assert!(succeed(&mut lab.farline("get graph 7")).contains("label=43"));
     }
 }
@@ -205,7 +210,7 @@ fn a_restore_is_offered_though_the_store_has_gone_back_to_a_stop_with_no_tables(
     amend_the_store(&lab, |stored| *stored = Configuration::from_stored(snapshot.as_ref().unwrap()).unwrap());
     nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
     let status = succeed(&mut lab.farline("status"));
-    succeed(&mut lab.sandbox.farline(status.lines().find_map(|it| it.strip_prefix("  farline ")).unwrap()));
+    run_the_offered_restore(&lab, &status);
     assert!(succeed(&mut lab.farline("get graph 7")).contains("label=43"));
 }
 
