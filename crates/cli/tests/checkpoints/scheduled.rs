@@ -145,7 +145,7 @@ fn those_of_a_cluster_that_began_empty_do_not_displace_the_one_that_is_yet_to_be
     lab.cut_power();
     lab.up(3);
     assert_eq!(scheduled(&lab), old);
-    assert!(succeed(&mut lab.farline("status")).contains("\n  farline restore --cluster"));
+    assert!(succeed(&mut lab.farline("status")).contains(&format!("--checkpoint {old}` brings it back")));
     lab.client().create_table("other", &Schema::new().plain("label", Type::U64), 1).unwrap();
     let [_, second, third] = [(); 3].map(|()| scheduled(&lab));
     assert_eq!(listed(&lab), [&*old, &second, &third]);
