@@ -30,6 +30,21 @@ pub fn needed(ledger: &Ledger, keep: Option<Keep>) -> Vec<RangeInclusive<u64>> {
     files
 }
 
+/// The first file that it takes to reach the cuts that are to come.
+pub fn first_of_newest(ledger: &Ledger) -> Option<u64> {
+    let newest =
+        |chains: &[Chain]| Some(chains.iter().rfind(|it| it.is_open && it.reach().is_some())?.start.0);
+    ledger.shards().filter_map(newest).min()
+}
+
+/// The lowest floor that has passed every chain which has ended, or has been renewed.
+pub fn freeing_floor(ledger: &Ledger, origin: Origin) -> Option<CutNumber> {
+    let chains = ledger.shards().flatten().filter(|chain| chain.origin == origin && ledger.counts(chain));
+    chains
+        .filter_map(|chain| chain.reach().map(|it| if chain.is_open { it.first } else { it.last.next() }))
+        .max()
+}
+
 /// The last cut that is to be kept of an earlier origin's chain. One that falls short of the inherited state may still have
 /// its shard as that was.
 fn last_inherited(chain: &Chain, Keep { cut, inherited, .. }: Keep) -> Option<CutNumber> {

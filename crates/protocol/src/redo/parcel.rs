@@ -3,6 +3,7 @@
 use super::errands::{Errand, Outcome};
 use super::format::Frame;
 use super::label::Labelled;
+use crate::model::ids::CutNumber;
 use crate::model::job::StateId;
 use crate::model::reach::{Keep, Origin, Reach};
 use crate::model::receipt::{Receipt, Stake};
@@ -27,7 +28,7 @@ pub struct Sizes {
     pub renewal_bytes_min: u64,
     /// How often the files are read again.
     pub reread_interval: Duration,
-    /// P8: how far the floor stays behind the changes, while `durable` is stuck.
+    /// P8: how far the floor stays behind the changes, while `durable` is stuck and every disk has room.
     pub floor_lag: Duration,
 }
 
@@ -104,6 +105,10 @@ pub struct Report {
     pub reaches: Vec<Reach>,
     /// What its files take.
     pub bytes: u64,
+    /// What those take that the newest chains need, which a `durable` that got stuck now would hold on to.
+    pub chain_bytes: u64,
+    /// The lowest floor at which it need keep only those, and the chains of the receipt's cut.
+    pub freeing_floor: Option<CutNumber>,
     /// What they could take, if that is known.
     pub room_bytes: Option<u64>,
     /// What is wrong with those, if anything is.

@@ -8,6 +8,13 @@ use farline_verbs::{LINE_BYTES, Region};
 use std::ops::Range;
 use zerocopy::IntoBytes;
 
+/// Whether any slot in `range` has had a change after `cut`.
+pub fn has_later(cut: CutNumber, (shape, region): (Shape, &Region), range: Range<u64>) -> bool {
+    range
+        .step_by(shape.slot_bytes() as usize)
+        .any(|offset| region.load(offset + 8 * STAMP_WORD as u64) > cut.0)
+}
+
 /// Appends a piece with the slots in `range`, which stand still after `cut`. Returns whether any was ever written.
 pub fn pack(
     bytes: &mut Vec<u8>,

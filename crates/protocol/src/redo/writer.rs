@@ -143,6 +143,9 @@ impl Writer {
             origin: self.origin,
             reaches: self.ledger.reaches(self.origin),
             bytes: self.files.values().map(|file| file.bytes).sum(),
+            chain_bytes: keeping::first_of_newest(&self.ledger)
+                .map_or(0, |first| self.files.range(first..).map(|(_, file)| file.bytes).sum()),
+            freeing_floor: keeping::freeing_floor(&self.ledger, self.origin),
             room_bytes: self.room_bytes,
             damage: (self.labeller.refusal().or(self.labeller.trouble()).map(str::to_owned))
                 .or_else(|| self.files.iter().find_map(flaw))

@@ -43,6 +43,8 @@ pub struct Synced {
     pub receipt: Option<ReceiptNumber>,
     /// Its chains.
     pub spans: Vec<Span>,
+    /// P8: if it is short of room, the floor that would let it delete all that a floor can.
+    pub floor: Option<CutNumber>,
     /// What is wrong with it, as far as its node knows.
     pub trouble: Option<String>,
     /// The members that are draining, and whose disks its newest receipt has in neither roll. Every asker is told of these.

@@ -139,9 +139,12 @@ impl Issuer {
             is_uncovered || self.proving.is_some() || old.cut.is_none_or(|cut| cut < changes.latest);
         let covered = is_outdated.then(|| coverage.highest(survey.closed)).flatten();
         let cut = covered.filter(|&cut| cut >= old.floor).max(old.cut);
-        let floor = old.floor.max(cut.unwrap_or_default()).max(changes.aged.min(survey.closed));
-        let is_floor_due =
-            floor > old.floor && self.last.is_none_or(|(_, since)| now >= since + floor_lag / FLOOR_STEPS);
+        // P8: a disk that is short of room cannot wait for the clock.
+        let for_room = survey.members().filter_map(|(_, node)| survey.synced(node)?.floor).max();
+        let for_room = for_room.unwrap_or_default().min(changes.latest).min(survey.closed);
+        let floor = old.floor.max(cut.unwrap_or_default()).max(changes.aged.min(survey.closed)).max(for_room);
+        let is_step_due = self.last.is_none_or(|(_, since)| now >= since + floor_lag / FLOOR_STEPS);
+        let is_floor_due = for_room > old.floor || (floor > old.floor && is_step_due);
         // Until the former roll is the same, the loss of most of that would stop both `durable` and a recovery.
         let is_roll_changing = roll.is_some() || last.is_some_and(|last| last.former != last.roll);
         // Where anything has changed, a later cut calls for one soon enough.

@@ -103,6 +103,7 @@ impl Receipts {
             disk: feed.label().map(|it| it.disk),
             receipt: feed.label().and_then(|it| it.receipt).filter(is_ours).map(|(_, number)| number),
             spans: Span::list(feed.reaches().iter().filter(|_| feed.origin() == origin), in_force),
+            floor: feed.wanted_floor().filter(|_| feed.origin() == origin),
             trouble: feed.trouble(shared.now),
             released,
         })

@@ -10,11 +10,21 @@ use crate::node::detector::{Observed, Verdict};
 const NAMED_MAX: usize = 5;
 
 impl<'a> Survey<'a> {
-    /// Every disk should have synced the cut that is `due` by now, and the receipt that is `awaited`.
+    /// Every disk should have synced the cut that is `due` by now, and the receipt that is `awaited`. But one that only
+    /// lacks the bases of new replicas is in no trouble. Its node would say so if it were behind.
     pub fn troubled_disks(
         &self,
         due: Option<CutNumber>,
         awaited: Option<ReceiptNumber>,
+    ) -> Vec<TroubledDisk> {
+        self.disks_behind(due, awaited, false)
+    }
+
+    fn disks_behind(
+        &self,
+        due: Option<CutNumber>,
+        awaited: Option<ReceiptNumber>,
+        names_healthy: bool,
     ) -> Vec<TroubledDisk> {
         let mut served = vec![Vec::new(); self.map.members.len()];
         for (shard, placement) in self.map.shard_ids().zip(&self.map.shards) {
@@ -39,7 +49,9 @@ impl<'a> Survey<'a> {
                 }
                 Some(trouble) => trouble,
                 None if lacking > 0 && !self.map.is_active(member) => "its node trails".into(),
-                None if lacking > 0 => format!("it has yet to sync {lacking} of its {} shards", shards.len()),
+                None if lacking > 0 && names_healthy => {
+                    format!("it has yet to sync {lacking} of its {} shards", shards.len())
+                }
                 None if lacks_receipt => "it has yet to sync the last receipt".into(),
                 None => return None,
             })
@@ -56,7 +68,7 @@ impl<'a> Survey<'a> {
 
     /// P9: the holdup, and the disks that are to blame for it. Only those count that have synced the `fresh` receipt.
     pub fn wait(&self, due: CutNumber, awaited: Option<&Receipt>, fresh: Option<ReceiptNumber>) -> String {
-        let disks = self.troubled_disks(Some(due), awaited.map(|it| it.number).or(fresh));
+        let disks = self.disks_behind(Some(due), awaited.map(|it| it.number).or(fresh), true);
         let mut text = self.holdup(due, awaited, fresh);
         disks.iter().take(NAMED_MAX).for_each(|disk| text += &format!("; {disk}"));
         text + if disks.len() > NAMED_MAX { "; and further disks" } else { "" }

@@ -472,7 +472,7 @@ impl Replica {
         // The tables must stand still while a cut is half applied, and a cut should not wait for this. But a slow
         // member may never be without one.
         if has_finished_a_cut || !applier.is_applying() {
-            feeding::between_cuts(shared, role, applier, serving.is_some());
+            feeding::between_cuts(shared, role, applier, recovery, serving.is_some());
             recovery.drive(shared, role, is_sealed, applier, &images.in_place, outbox)?;
             applier.tables.discard_some(shared, |shard| !images.in_place.terms(shard).is_empty());
             // A stand-in that is being handed images goes by where its own are.

@@ -6,6 +6,7 @@
 pub mod bases;
 mod ending;
 mod progress;
+mod room;
 
 use super::catalog::Catalog;
 use super::errands::{Errand, Outcome};
@@ -304,17 +305,6 @@ impl Feed {
         }
         // With nothing to send, the node's next tick is soon enough.
         if self.queue.has_unsent() || self.tips.values().any(is_wanted) { self.next_sync } else { Time::MAX }
-    }
-
-    /// P4: the chain of the cut that is durable can go only once new bases have taken its place. So a run ends when it
-    /// comes to the room for those, and the next may use that.
-    fn has_reached_reserve(&mut self) -> bool {
-        let Some(room) = self.report.room_bytes.filter(|_| self.bases.whole_after.is_some()) else {
-            return false;
-        };
-        let reserve = self.table_bytes.saturating_add(self.sizes.file_bytes.saturating_mul(2)).min(room / 3);
-        let has_room = self.report.bytes + (self.queue.bytes() as u64) < room - reserve;
-        std::mem::replace(&mut self.bases.has_had_room, has_room) && !has_room
     }
 
     fn send(&mut self) {

@@ -20,6 +20,8 @@ pub struct Progress {
     /// How much log there had been when the present row of bases fell due, and how much they have copied.
     pub due_at_bytes: u64,
     pub copied_bytes: u64,
+    /// How much log there had been at their last turn.
+    pub turn_at_bytes: u64,
     /// Whether the disk has been seen to have more room than its reserve, since the run became whole.
     pub has_had_room: bool,
     pub next_turn: Time,

@@ -10,6 +10,7 @@ mod giving_up;
 mod holders;
 mod mending;
 mod receipts;
+mod room;
 mod sample;
 mod syncing;
 mod verdicts;
