@@ -18,7 +18,7 @@ pub use kept::tell_kept;
 use crate::Time;
 use crate::map::Map;
 use crate::model::durability::Durability;
-use crate::model::ids::{CutNumber, NodeId};
+use crate::model::ids::{CutNumber, Epoch, NodeId};
 use crate::model::reach::{Keep, Origin};
 use crate::model::receipt::{Claim, Receipt, Stake};
 use crate::node::context::{Shared, purpose};
@@ -44,6 +44,8 @@ pub struct Receipts {
     changes: Changes,
     /// The newest that it has had, in a cut or from the sequencer.
     receipt: Option<Arc<Receipt>>,
+    /// The last epoch in whose metadata it has looked for one.
+    looked_in: Option<Epoch>,
     /// What it was last told, or has found as the sequencer. So `durable` does not begin again at each failover.
     tidings: Tidings,
     issuer: Option<Issuer>,
@@ -109,7 +111,11 @@ impl Receipts {
         })
     }
 
+    /// P6: a node that has just joined has no receipt yet, which does not mean that nobody is enrolled.
     fn released(&self, map: &Map) -> Vec<NodeId> {
+        if (self.origin, self.looked_in) != (origin_of(map), Some(map.epoch)) {
+            return Vec::new();
+        }
         let rolls = || self.receipt.iter().flat_map(|it| [&it.roll, &it.former]);
         let is_enrolled = |address| rolls().flat_map(|roll| roll.disks()).any(|it| it.address == address);
         map.members.iter().filter(|it| it.draining && !is_enrolled(it.address)).map(|it| it.id).collect()
@@ -129,6 +135,7 @@ impl Receipts {
         if let Some(metadata) = replica.metadata() {
             self.changes.note(shared.now, &map, metadata);
             metadata.receipt.iter().for_each(|receipt| self.take(&map, receipt));
+            self.looked_in = replica.has_metadata().then_some(map.epoch);
         }
         let floor_lag = shared.feed.as_ref().map_or(FLOOR_LAG, |feed| feed.floor_lag());
         self.changes.age(shared.now.saturating_sub(floor_lag), self.tidings.durable);
