@@ -43,6 +43,14 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [store-goes-back.md](store-goes-back.md): putting the map back in a configuration store that has gone back or been emptied.
 - [a-thread-for-the-client.md](a-thread-for-the-client.md): why two threads stand in for a program that is away, and what that costs one that polls.
 - [shared-back-off.md](shared-back-off.md): why 1,500 waiting clients kept a failover from ending, and the back-off that a machine's clients share.
+- [rules-of-disks.md](rules-of-disks.md): the rules by which a cluster is founded, stops and comes back, and a disk gives its log up.
+- [the-logs-room.md](the-logs-room.md): how a redo log keeps within its room.
+- [what-down-keeps.md](what-down-keeps.md): what `farline down` keeps.
+- [keyed-tables-as-one-thing.md](keyed-tables-as-one-thing.md): why the sequencer knows a keyed table's four tables for one.
+- [one-request-at-a-time.md](one-request-at-a-time.md): why a deadline ends the waiting for etcd, and never the request.
+- [false-breaks.md](false-breaks.md): withdrawing a break of the store that was none, and a new witness's first look.
+- [oldest-first.md](oldest-first.md): the share of the combiner, turns and drops.
+- [dividing-communities.md](dividing-communities.md): why `leiden` lets a cell go alone, and when it lifts the toll.
 
 **Speed**
 
@@ -132,6 +140,8 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
 - [test-command.md](test-command.md): a test command that is quick and sure.
 - [manual.md](manual.md): why the manual is divided by reader and task, and what following it to the letter found.
+- [flaky-tests.md](flaky-tests.md): tests that fail now and then, and how likely a draw of seeds is to fail.
+- [testing-the-rules-of-disks.md](testing-the-rules-of-disks.md): the walks, the tests and the judge that check the rules of disks.
 
 **Using it**
 
@@ -664,6 +674,100 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [An interrupted `up` left its directory behind](bugs/bug-new-interrupted-up-leaves-its-directory.md)
 - [An update can end as paused after a long partition](bugs/bug-new-paused-after-a-partition.md)
 - [Grown tables are rebuilt slowly on a poor network](bugs/bug-new-slow-rebuild.md)
+
+**From the testers of acc21263, and of the fixes that followed**
+
+- [Bug 412: after a plain stop, an earlier cluster's logs came back](bugs/bug-412-earlier-logs-come-back-after-a-stop.md)
+- [Bug 413: a drain soon after a start did not wait for the disks](bugs/bug-413-drain-after-a-start.md)
+- [Bug 414: a stop gave the logs up for a checkpoint with one or two copies](bugs/bug-414-short-stop-gives-up-the-logs.md)
+- [Bug 415: `status` advised commands that gave up whole logs](bugs/bug-415-status-advises-giving-up-whole-logs.md)
+- [Bug 416: the advice of `farline up` deleted the synced logs](bugs/bug-416-advice-of-up-deletes-synced-logs.md)
+- [Bug 417: a replaced disk vouched for a state that was not the last](bugs/bug-417-old-disk-vouches-for-a-lost-state.md)
+- [Bug 418: a cluster that had come of a checkpoint took in any log](bugs/bug-418-restored-cluster-takes-any-log.md)
+- [Bug 419: a lock on a file server kept nobody out](bugs/bug-419-lock-on-a-file-server.md)
+- [Bug 419: new nodes founded a second cluster in an emptied store](bugs/bug-419-second-cluster-in-an-emptied-store.md)
+- [Bug 420: the cluster went back by itself while two disks were missing](bugs/bug-420-goes-back-without-two-disks.md)
+- [Bug 421: a Slurm job with a log saved no checkpoint](bugs/bug-421-slurm-job-with-a-log.md)
+- [Bug 422: a node wrote its log into a file of another user](bugs/bug-422-log-in-another-users-file.md)
+- [Bug 423: old logs came back over a later cluster](bugs/bug-423-old-logs-replace-a-later-cluster.md)
+- [Bug 423: `farline up` began empty beside synced logs, and `down` left them](bugs/bug-423-up-forgets-its-logs.md)
+- [Bug 424: a founder that had ended left an empty cluster that answered reads](bugs/bug-424-ended-founder-hides-the-recovery.md)
+- [Bug 425: `restore --from` restored nothing, and a plain `restore` failed when it should do nothing](bugs/bug-425-restore-restores-nothing.md)
+- [Bug 426: one returning machine kept a stopped cluster from coming back](bugs/bug-426-returning-machine-blocks-a-start.md)
+- [Bug 427: a reboot beside a silent machine passed for a restart of etcd](bugs/bug-427-silent-member-passes-for-a-restart.md)
+- [Bug 428: the previous release misread an unfinished run](bugs/bug-428-earlier-release-misreads-a-run.md)
+- [Bug 428: the way back failed after a `--redo`](bugs/bug-428-way-back-after-a-redo-option.md)
+- [Bug 429: after a power cut, updates were acknowledged while shards had one replica](bugs/bug-429-updates-on-one-replica.md)
+- [Bug 430: `sync` and `stop` counted a lost machine, one disk twice, and dead disks](bugs/bug-430-sync-counts-what-is-not-there.md)
+- [Bug 430: `sync` took a tmpfs for a disk](bugs/bug-430-sync-takes-memory-for-a-disk.md)
+- [Bug 431: a power cut soon after a start undid every update since the start](bugs/bug-431-power-cut-after-a-start.md)
+- [Bug 431: an orderly shutdown dropped the log's queue](bugs/bug-431-shutdown-drops-the-queue.md)
+- [Bug 433: a slow member, a heavy load or one full disk filled every log](bugs/bug-433-logs-outgrow-their-room.md)
+- [Bug 434: a cluster with large schemas never came back](bugs/bug-434-large-schemas-never-come-back.md)
+- [Bug 435: one read-only disk kept a stopped cluster from starting](bugs/bug-435-read-only-disk-blocks-a-start.md)
+- [Bug 435: timers began a recovery's reading again](bugs/bug-435-timers-restart-a-reading.md)
+- [Bug 436: a hung home directory stopped updates in a failover](bugs/bug-436-hung-home-stops-a-failover.md)
+- [Bug 437: `verify --disks` passed damaged logs](bugs/bug-437-verify-passes-damaged-logs.md)
+- [Bug 438: a table is accepted that does not fit after one crash](bugs/bug-438-table-fits-only-while-all-live.md)
+- [Bug 439: `status` called healthy disks troubled during a rebuild](bugs/bug-439-healthy-disks-called-troubled.md)
+- [Bug 440: the systemd units failed with `--redo`, and left a node down](bugs/bug-440-systemd-units.md)
+- [A paused worker dropped a keyed table that another had filled](bugs/bug-441-paused-creator-drops-a-live-keyed-table.md)
+- [A stopped `load` of a keyed table overwrote later updates](bugs/bug-442-stopped-keyed-load-lands-late.md)
+- [A keyed table's parts went by their names](bugs/bug-443-keyed-parts-go-by-name.md)
+- [Bug 444: a power cut around a run's output destroyed the earlier result, or blocked the daily command](bugs/bug-444-power-cut-around-the-output.md)
+- [A damaged keyed table came back as though whole, and could not be mended](bugs/bug-445-damaged-keyed-table-passes-for-whole.md)
+- [Bug 446: `outcome` said that nothing had changed, of an update that had happened](bugs/bug-446-errors-that-deny-a-change.md)
+- [A keyed table's creation failed and had happened, and its drop succeeded and had not](bugs/bug-446-keyed-creation-and-drop-misreport.md)
+- [Bug 447: `WentBack` said that nothing was lost, when something was](bugs/bug-447-went-back-vouches-for-too-much.md)
+- [Bug 448: `--into` loaded another run's communities, or left the real keys stale](bugs/bug-448-into-loads-another-result.md)
+- [Bug 449: `leiden --from` could not divide a community, and a new community took a gone one's number](bugs/bug-449-leiden-does-not-divide.md)
+- [`load` took missing values, Python's `b'...'`, or a field for keys](bugs/bug-450-load-takes-what-is-no-key.md)
+- [Bug 451: a refused row was true after `tolist` or `asarray`](bugs/bug-451-refused-row-is-true-in-a-list.md)
+- [Bug 452: after the cluster had gone back, `check` still succeeded, and a pool never read a snapshot again](bugs/bug-452-going-back-goes-unnoticed.md)
+- [A refused insertion kept nearly all of the cluster's memory](bugs/bug-453-refused-insertion-keeps-the-memory.md)
+- [A keyed export pinned every table, and used up other programs' snapshots](bugs/bug-454-keyed-export-pins-every-table.md)
+- [`load` refused ordinary files for a keyed table, and advised an option that it refused too](bugs/bug-455-keyed-load-refuses-ordinary-files.md)
+- [`table grow` enlarged a keyed table's head](bugs/bug-456-grow-enlarges-a-keyed-tables-head.md)
+- [Bug 456: `--into` had the wrong status, and `initial` failed on a first day](bugs/bug-456-into-status-and-first-day.md)
+- [Bugs 457 and 464: retries buried etcd](bugs/bug-457-retries-bury-etcd.md)
+- [Bug 458: a new witness made every member ask etcd for the next map](bugs/bug-458-new-witness-sends-all-to-etcd.md)
+- [Bug 459: on more than 16 machines, a move of a hot record starved](bugs/bug-459-move-of-a-hot-record-starves.md)
+- [Bug 460: turns and drops starved other updates](bugs/bug-460-turns-and-drops-starve-others.md)
+- [Bug 461, partly open: waiting clients flooded the agents, and refusals passed for damage](bugs/bug-461-waiting-clients-flood-the-agents.md)
+- [Bug 463: a crash in a turn kept the transaction waiting for 6 to 8 s](bugs/bug-463-failover-in-a-turn-is-tripled.md)
+- [Bug 467: a map counted on a log that its keeper had dropped, and two crashes stranded 15 shards](bugs/bug-467-silent-keeper-has-dropped-the-log.md)
+- [A paused keyed `delete` went on, and deleted a key that was inserted meanwhile](bugs/bug-468-paused-keyed-delete-lands-late.md)
+- [A name with `\"` before a line break was exported as CSV that `load` refused](bugs/bug-469-keyed-export-cannot-be-loaded.md)
+- [Bug 470: a test of notes failed now and then](bugs/bug-470-a-test-of-notes-fails-now-and-then.md)
+- [Bug 471: an old snapshot of etcd and one retired disk brought an earlier cluster back](bugs/bug-471-old-snapshot-and-one-old-disk.md)
+- [Bug 472: a recovery took in the nodes that had been kept out, and deleted their logs](bugs/bug-472-recovery-takes-in-strangers.md)
+- [Bug 473: after `repair --keep`, the nodes that had lost did not join, and later became the cluster](bugs/bug-473-losers-of-a-repair-come-back.md)
+- [Bug 474: a recovery that fails has cost the survivors their memory](bugs/bug-474-failed-recovery-costs-the-survivors.md)
+- [Bug 475: the store remembers only 32 clusters](bugs/bug-475-the-store-remembers-32-clusters.md)
+- [Bug 476: `restore --force` was refused as not forced](bugs/bug-476-forced-restore-is-refused.md)
+- [Bug 477: an order was carried out after its command had said that nothing was done](bugs/bug-477-refused-order-is-carried-out.md)
+- [Bug 478: a forced restore gave the logs up for a checkpoint that then did not fit](bugs/bug-478-checkpoint-does-not-fit-the-new-map.md)
+- [Bug 479: a power cut just after a salvage undid it](bugs/bug-479-power-cut-undoes-a-salvage.md)
+- [Bug 480: nodes without the awaited logs waited, and nothing said why](bugs/bug-480-founders-wait-without-a-word.md)
+- [Bug 481: logs are deleted before the checkpoint that takes their place has been restored](bugs/bug-481-logs-go-before-the-restore-is-durable.md)
+- [Bug 482: a disk with a damaged label passed for a blank one](bugs/bug-482-damaged-label-passes-for-blank.md)
+- [A recovery passed over a checkpoint that only living members had](bugs/bug-483-a-recovery-passed-over-a-checkpoint-of-living-members.md)
+- [Without logs, `status` advised the wrong checkpoint](bugs/bug-484-status-advised-the-wrong-checkpoint.md)
+- [A checkpoint from before a repair was removed](bugs/bug-485-a-checkpoint-from-before-a-repair-was-removed.md)
+- [Drains took the last checkpoint away](bugs/bug-486-drains-took-the-last-checkpoint-away.md)
+- [Bug 487: `WentBack` ignored the restore of an earlier cluster's checkpoint](bugs/bug-487-went-back-ignores-an-earlier-checkpoint.md)
+- [Bug 488: a refused `deposit` had dropped the last depot](bugs/bug-488-refused-deposit-drops-the-last.md)
+- [Bug 489: half of an exchange was kept as the whole](bugs/bug-489-half-an-exchange-is-kept.md)
+- [Bug 490: Rust's `run` began new generations without end](bugs/bug-490-run-begins-generations-without-end.md)
+- [Bug 491: an old client's `join` failed with `Failed` after a power cut](bugs/bug-491-join-misses-a-power-cut.md)
+- [Bug 492: `Group::table` ignored what it was asked for](bugs/bug-492-group-table-ignores-what-is-asked.md)
+- [Bug 493: a node that joined had drained members let go too soon](bugs/bug-493-a-joiner-released-drained-members.md)
+- [Bug 496: `farline down` deleted the logs of another cluster](bugs/bug-496-down-deletes-another-clusters-logs.md)
+- [Bug 497: a cluster that came back without room for every copy never took a change](bugs/bug-497-mending-never-ends-without-room.md)
+- [Bug 498: the advised `recover --empty` never ended](bugs/bug-498-empty-recovery-never-ends.md)
+- [Bug 499: an `up` that failed forgot whose logs count](bugs/bug-499-failed-up-forgets-the-logs.md)
+- [Bug 500: `status` offered logs that had been passed over](bugs/bug-500-advice-takes-passed-over-logs.md)
+- [Bug 501: a power cut just after `up` leaves it waiting for logs that never were](bugs/bug-501-early-cut-blocks-up.md)
 
 ## Older words
 
