@@ -8,7 +8,7 @@ use crate::model::reach::Origin;
 impl Map {
     /// Whether `state` is known to be of this cluster, with no repair since.
     pub fn is_history_of(&self, state: StateId) -> bool {
-        state.is_of(Origin { cluster: self.cluster, history: self.history })
+        state.is_of(Origin { cluster: self.cluster, history: self.history }, u64::MAX)
             || (self.history == History::FIRST && state.is_of_cluster(self.cluster))
     }
 }
