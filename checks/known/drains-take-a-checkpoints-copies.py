@@ -1,4 +1,5 @@
-"""Three nodes of six are drained, and a checkpoint from before that can no longer be restored. With --control, two are."""
+"""Three nodes of six are drained, or two with --control. An earlier checkpoint can then not be restored."""
+
 import json
 import shutil
 import sys

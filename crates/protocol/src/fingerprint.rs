@@ -121,6 +121,7 @@ const FINGERPRINTS: &[&str] = &[
     "ba538d3b57c0c889",
     "0f23301b0e8a03c4",
     "d31b08a900d620ed",
+    "df2744f267024d7d",
 ];
 
 #[test]
