@@ -15,3 +15,5 @@ had failed to read passed for one that had nothing.
 **Test.** `judge_stated_loss` in the simulator. Seed 31000000014, which is one of CI's fixed seeds, fails without the fix.
 
 **Cost.** An operator who has really lost three disks finds the command inside a sentence.
+
+An unforced order that does without three or more disks had the same flaw, which was found by reading. It is now a last resort too, as `an_order_that_does_without_three_disks_is_a_last_resort` shows.

@@ -2,6 +2,7 @@
 
 use super::findings::{Findings, list};
 use super::verdict::Verdict;
+use crate::map::COPIES;
 use crate::model::ids::MemberIndex;
 use crate::wire::comeback::{Order, Phase, Prospect};
 
@@ -42,6 +43,10 @@ impl Findings<'_> {
             reason += &format!("; no order can keep the tables, since {refusal}");
         }
         let are_logs_away = !missing.is_empty() || (receipt.is_none() && self.stored.awaits_redo_logs());
+        // So many disks may have a confirmed update among themselves.
+        let has_log =
+            |address| self.candidates().iter().any(|it| self.present[it.0].member.address == address);
+        let away = missing.iter().filter(|&&it| !has_log(it)).count();
         let is_last_resort = |verdict: &Verdict| match verdict.state {
             // A disk that is away, or that has failed to read, may still have what is claimed.
             state
@@ -50,7 +55,8 @@ impl Findings<'_> {
                 true
             }
             Some(_) => {
-                let may_have_others = verdict.may_be_outdated && verdict.later_checkpoint.is_none();
+                let may_have_others = away >= COPIES || verdict.may_be_outdated;
+                let may_have_others = may_have_others && verdict.later_checkpoint.is_none();
                 !verdict.is_proven && (may_have_others || !verdict.outsiders.is_empty())
             }
             None => {

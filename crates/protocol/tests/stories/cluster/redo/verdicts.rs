@@ -123,6 +123,18 @@ fn a_stop_before_anything_is_durable_anew_leaves_no_vacancy() {
     );
 }
 
+/// The one shard is on nodes 1, 2 and 3.
+#[test]
+fn an_order_that_does_without_three_disks_is_a_last_resort() {
+    let mut story = Story::new(5, roomy());
+    story.await_all_durable();
+    story.cut_power_of(&ALL);
+    story.disks.retain(|&node, _| node <= 2);
+    story.reboot(&ALL);
+    let prospect = story.await_operator();
+    assert!(prospect.is_last_resort && prospect.options.len() == 1, "{prospect:?}");
+}
+
 #[test]
 fn a_cluster_whose_logs_have_gone_since_its_stop_can_begin_empty() {
     let mut story = Story::with_five();
