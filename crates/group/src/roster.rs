@@ -3,7 +3,7 @@
 use std::fmt;
 
 use farline::Comparison::{Equal, Unequal};
-use farline::{Client, Field, Outcome, Records, Result, Schema, Table, Type, Update};
+use farline::{Client, Error, Field, Outcome, Records, Result, Schema, Table, Type, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Key;
@@ -131,7 +131,11 @@ impl Roster {
         update.require(HEAD, self.token, Unequal, SETTLED).set(HEAD, self.token, SETTLED);
         pages::set_value(&mut update, &self.table, PLAN, &(plan, Some(inputs)))?;
         // The caller's client may still have the guard of an earlier group.
-        insist(&mut Client::connect(&client.cluster())?, &update).map(drop)
+        match insist(&mut Client::connect(&client.cluster())?, &update) {
+            // The caller's client could not answer for that id.
+            Err(Error::Unknown { reason, .. }) => Err(Error::Unknown { reason, update: None }),
+            other => other.map(drop),
+        }
     }
 
     pub fn head(&self, client: &mut Client) -> Result<Head> {

@@ -162,15 +162,33 @@ fn find_both(listing: &Listing, name: &str) -> Result<(Roster, Table)> {
 }
 
 impl Tables {
-    pub fn create(client: &mut Client, name: &str, inputs: &[u8], plan: &Plan) -> Result<()> {
+    /// Makes what the group lacks, and then takes the call's `last` step.
+    pub fn create<T>(
+        client: &mut Client,
+        name: &str,
+        inputs: &[u8],
+        plan: &Plan,
+        last: impl FnOnce(&mut Client) -> Result<T>,
+    ) -> Result<T> {
         check_name("a group", name)?;
         plan.check()?;
-        let roster = loop {
-            if let Some(roster) = provide_roster(client, name, plan)? {
-                break roster;
-            }
-        };
-        agree(client, name, &Roster::new(roster)?, inputs, Some(plan)).map(drop)
+        let mut has_begun = false;
+        let ending = (|| {
+            let roster = loop {
+                match provide_roster(client, name, plan)? {
+                    Some(roster) => break roster,
+                    None => has_begun = true,
+                }
+            };
+            agree(client, name, &Roster::new(roster)?, inputs, Some(plan))?;
+            last(client)
+        })();
+        ending.map_err(|error| match error {
+            // These say that the group is another's or has been removed, so that the same call would not complete it.
+            Error::Invalid(_) | Error::NoSuchTable(_) => error,
+            _ if has_begun => error.into_partial(),
+            _ => error,
+        })
     }
 
     pub fn open(client: &mut Client, name: &str, inputs: &[u8]) -> Result<Tables> {
