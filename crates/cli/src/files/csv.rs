@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use csv::QuoteStyle;
 use farline::Schema;
-use farline_files::{BadQuote, Line, Lines, MarkEvidence, Splitter};
+use farline_files::{BadQuote, Line, Lines, MarkEvidence, Row, Splitter};
 
 use super::csv_dialect::Dialect;
 use super::placing::Placing;
@@ -46,6 +46,7 @@ impl Reader {
         self.has_a_header = true;
         self.evidence.resize(dialect.roles.fields.len(), MarkEvidence::default());
         let mut splitter = Splitter::new(dialect.separator);
+        let mut escape = DoubtfulEscape { splitter: Splitter::new(dialect.separator), row: None };
         let (mut piece, row_bytes) = (Vec::new(), wanted.row_bytes());
         let (mut rows_in_section, mut blank_line, mut has_rows) = (0, None, false);
         while lines.advance()? {
@@ -73,6 +74,7 @@ impl Reader {
                     ensure!(dialect.take_header(row, wanted), error);
                     return placing.end_section(std::mem::take(&mut rows_in_section));
                 }
+                escape.check(line, row)?;
                 dialect.refuse_empty_fields(line.text)?;
                 dialect.gather(row, line, &mut self.evidence);
                 if rows_in_section == 0 {
@@ -104,6 +106,34 @@ impl Reader {
         ensure!(self.has_a_header, "it is empty");
         self.dialect.map_or(Ok(()), |dialect| dialect.confirm(&self.evidence))?;
         Ok(self.doubts)
+    }
+}
+
+/// Follows the other reading of a row that has ended only because `\"` was taken for a quote.
+struct DoubtfulEscape {
+    splitter: Splitter,
+    /// That row's text and width, while by RFC 4180 its quote is still open.
+    row: Option<(Vec<u8>, usize)>,
+}
+
+impl DoubtfulEscape {
+    /// Fails if this line is a row by itself, and also the end of that one.
+    fn check(&mut self, line: Line, row: &Row) -> Result<()> {
+        if let Some((text, width)) = self.row.take_if(|_| line.text.contains(&b'"')) {
+            match self.splitter.split(&[&text[..], line.text].join(&b'\n')) {
+                Ok(joined) if !joined.may_go_on() => ensure!(
+                    joined.filled_width() != width,
+                    "this line may be a row, or the end of a name that has \\\" in an earlier line; \
+                     load such names from Parquet"
+                ),
+                Err(BadQuote::TextAfter) => {}
+                _ => self.row = Some((text, width)),
+            }
+        }
+        if row.may_go_on() && self.row.is_none() {
+            self.row = Some((line.text.to_vec(), row.filled_width()));
+        }
+        Ok(())
     }
 }
 
