@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use farline::{Client, Completion, Counters, Options, Outcome, Records, StageTimes};
+use farline::{Client, Completion, Counters, Error, Options, Outcome, Records, StageTimes};
 use farline_verbs::prefetch_all;
 use signal_hook::consts::SIGCONT;
 
@@ -230,10 +230,10 @@ impl<'run> Driver<'run> {
         self.completions.iter().map(tag_of).inspect(|&tag| prefetch_all(&self.flights[tag..=tag]))
     }
 
-    /// The next of those.
+    /// The next of those. It fails once the cluster has gone back, since this client can then do nothing more.
     #[inline]
-    pub fn next_answer(&mut self) -> Option<(usize, Answer)> {
-        let completion = self.completions.pop_front()?;
+    pub fn next_answer(&mut self) -> Result<Option<(usize, Answer)>> {
+        let Some(completion) = self.completions.pop_front() else { return Ok(None) };
         let tag = tag_of(&completion);
         if let Some(Completion::Read { result: Ok(next), .. }) = self.completions.get(1) {
             next.pieces(0..next.len().min(PREFETCHED_RECORDS_MAX)).for_each(prefetch_all);
@@ -256,6 +256,10 @@ impl<'run> Driver<'run> {
                     Outcome::Refused { condition } => Answer::Refused(condition),
                 }
             }
+            Completion::Read { result: Err(error @ Error::WentBack { .. }), .. }
+            | Completion::Update { result: Err(error @ Error::WentBack { .. }), .. } => {
+                return Err(error.into());
+            }
             Completion::Update { result: Err(error), .. } if error.may_have_happened() => {
                 self.tally[Count::Unknown] += 1;
                 Answer::Failed
@@ -274,7 +278,7 @@ impl<'run> Driver<'run> {
             self.plant = None;
         }
         self.record_waits(flight.kind, flight.due_ns, 1, !matches!(answer, Answer::Failed));
-        Some((tag, answer))
+        Ok(Some((tag, answer)))
     }
 
     /// Counts operations that have waited from `due_ns` until now, unless the warm-up is still on.

@@ -86,7 +86,10 @@ impl Held {
         if !self.reads.is_empty() {
             let set = |ids: &Range<usize>| self.ids[ids.clone()].iter().map(|&id| records.table.record(id));
             let found = client.read_each(self.reads.iter().map(|(_, ids)| set(ids)));
-            let mut found = found.map(Vec::into_iter).map_err(|error| error.to_string());
+            let mut found = match found {
+                Err(error @ Error::WentBack { .. }) => return Err(error),
+                other => other.map(Vec::into_iter).map_err(|error| error.to_string()),
+            };
             over.extend(self.reads.drain(..).map(|(tag, _)| {
                 let result = match &mut found {
                     Ok(found) => Ok(found.next().expect("a call returns every set")),

@@ -117,7 +117,7 @@ fn work(parent: &mut Parent<Order, WorkerReport>, assignment: &Assignment) -> Re
                 moves.iter().for_each(|moves| moves.prefetch(tag));
             }
             let mut answers = 0;
-            while let Some((tag, answer)) = driver.next_answer() {
+            while let Some((tag, answer)) = driver.next_answer()? {
                 answers += 1;
                 match &mut moves {
                     Some(moves) if tag < settings.window => moves.answer(&mut driver, tag, answer)?,

@@ -34,6 +34,8 @@ pub struct Client {
     pub(crate) late_answers: LateAnswers,
     pub(crate) crowded: Crowded,
     pub(crate) load_pace: LoadPace,
+    /// Its operations' serials are above the first of these, and up to the second.
+    pub(crate) serial_base: u64,
     pub(crate) last_serial: u64,
     /// The operations submitted, less those that `next_completion` has returned.
     pub(crate) untaken: usize,
@@ -103,6 +105,8 @@ impl Client {
     }
 
     pub(crate) fn new(cluster: &str, options: Options, needs_map: bool) -> Result<Client> {
+        // So that the id of another client's update is never taken for one of its own.
+        let serial_base = crate::rpc::draw_random() >> 2;
         Ok(Client {
             connection: Connection::open(cluster, options, needs_map)?,
             guard: Guard::default(),
@@ -112,8 +116,8 @@ impl Client {
             late_answers: LateAnswers::default(),
             crowded: Crowded::default(),
             load_pace: LoadPace::default(),
-            // So that the id of another client's update is never taken for one of its own.
-            last_serial: crate::rpc::draw_random() >> 2,
+            serial_base,
+            last_serial: serial_base,
             untaken: 0,
             over: DoneQueue::default(),
             spare_sets: Sets::default(),

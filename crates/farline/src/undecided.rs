@@ -1,6 +1,6 @@
 //! What became of a call that ended as [`Error::Unknown`]. That is the only error after which anything may still happen.
 
-use crate::results::Results;
+use crate::results::{AWAITED, Results};
 use crate::{Client, Error, Outcome, Result, UpdateId};
 use farline_protocol::wire::message::WENT_BACK;
 
@@ -27,7 +27,14 @@ impl Client {
     /// For a call of many steps, such as a load, it speaks of the whole, and fails with [`Error::Partial`] if only a
     /// part has happened. After any answer but `Unknown`, no more of the call happens.
     /// Once the cluster has [gone back](Error::WentBack), nobody can say any more, and that `Unknown` names no update.
+    /// Another client's id is [invalid](Error::Invalid), which says nothing of its update.
     pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
+        if !self.has_given(update) {
+            return Err(Error::Invalid(
+                "this client has sent no update with that id; ask the client that has, or read the records"
+                    .into(),
+            ));
+        }
         let (deadline, update) = (self.call_deadline(), self.late_answers.latest(update));
         loop {
             let outcome = self.filed().results.take_outcome(update);
@@ -49,9 +56,13 @@ impl Client {
     /// For the bindings: whether [`outcome`](Self::outcome) has its answer. It does not poll.
     #[doc(hidden)]
     pub fn is_decided(&mut self, update: UpdateId) -> bool {
-        let update = self.late_answers.latest(update);
+        let (is_foreign, update) = (!self.has_given(update), self.late_answers.latest(update));
         let driver = self.filed();
-        driver.results.is_decided(update) || driver.engine.went_back().is_some()
+        is_foreign || driver.results.is_decided(update) || driver.engine.went_back().is_some()
+    }
+
+    fn has_given(&self, update: UpdateId) -> bool {
+        (self.serial_base + 1..=self.last_serial).contains(&(update.0 & !AWAITED))
     }
 
     /// Turns the `error` of one step into that of the whole call. The step may itself be a call of many.
