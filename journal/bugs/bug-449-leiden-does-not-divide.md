@@ -12,7 +12,7 @@ New numbers now begin above all that are known. If a result lacks the highest nu
 
 The result's own lines cannot carry the number without breaking their readers, and numbers from the clock would not fit a narrow field.
 
-**Left.** A run without `--from` numbers its communities afresh, whatever the table has.
+**Left.** A run without `--from` numbers its communities afresh, whatever the table has. That is no bug: only `--from` promises that numbers last, and without it no number is tied to an earlier one.
 
 **Tests.** `leiden_divides_a_community_that_is_still_connected`, `from_a_result_that_does_not_fit_leiden_does_as_well_as_afresh`, `nor_are_they_beside_one_so_large_that_levels_end_by_their_cost`,
 `a_new_community_takes_no_number_that_an_older_file_has`, and `a_new_community_takes_no_number_that_the_table_has`.

@@ -37,3 +37,37 @@ fn the_daily_command_works_after_a_cut_as_it_replaces_its_file_and_as_it_ends() 
     machines.start();
     assert_eq!(scene.tables(), [""; 0]);
 }
+
+#[test]
+#[ignore = "a known issue: the parts replace their files one by one"]
+fn without_a_log_a_cut_between_two_parts_leaves_the_files_of_one_day() {
+    let (cluster, machines) = Machines::found(false);
+    let scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
+    let earlier = ["ann 5\n", "fay 6\n"];
+    let runs = [0, 1].map(|part| {
+        scene.write(&format!("graph{part}"), super::NAMED);
+        scene.write(&format!("out{part}"), earlier[part]);
+        scene.start_stepped(&format!(
+            "louvain graph{part} --from out{part} --out out{part} --workers 1 --run daily --parts 2 --part {part}"
+        ))
+    });
+    let [(first, held), (second, still_held)] = std::thread::scope(|scope| {
+        let lead = |mut run: super::stepping::Stepped| {
+            scope.spawn(move || {
+                let held = std::iter::from_fn(|| run.next_report())
+                    .find(|it| matches!(it.report, Report::Replacing));
+                (run, held.unwrap())
+            })
+        };
+        runs.map(lead).map(|it| it.join().unwrap())
+    });
+    drop(held);
+    common::wait_until("the first file is replaced", || scene.read("out0") != earlier[0]);
+    machines.cut_power();
+    for mut part in [first.set_free(), second.set_free()] {
+        common::children(&part).into_iter().chain([part.id()]).for_each(|pid| send(pid, Signal::KILL));
+        part.wait().unwrap();
+    }
+    drop(still_held);
+    assert_ne!(scene.read("out1"), earlier[1], "there is one file of each day");
+}

@@ -50,6 +50,18 @@ fn a_doubt_ends_when_its_break_is_withdrawn_and_not_otherwise() {
 }
 
 #[test]
+#[ignore = "a known issue: the appeal is in the memory of that node"]
+fn a_false_doubt_ends_though_the_node_that_raised_it_has_ended() {
+    let (mut rig, _) = reboot_beside_a_silent_machine();
+    rig.crash(3);
+    rig.start_as(3, |it| it.network = 3);
+    rig.run(FAILOVER_MS);
+    wake_the_silent(&mut rig, StoreCheck::Withdrawn);
+    rig.run(2 * FAILOVER_MS);
+    assert!(!rig.configuration.is_in_doubt);
+}
+
+#[test]
 fn to_withdraw_a_later_break_does_not_end_the_doubt_of_an_earlier() {
     let (mut rig, _) = reboot_beside_a_silent_machine();
     report(&mut rig, StoreCheck::Broken);
