@@ -19,6 +19,7 @@ fn a_new_client_refuses_the_id_of_an_update_that_it_never_had() {
     let mut old = common::connect(&cluster);
     let table = old.create_table("t", &Schema::new().counter("a", Type::U64), 1).unwrap();
     let update = Update::new().add(0, table.field::<u64>("a").unwrap(), 1).clone();
+    old.sync().unwrap();
     let mut in_flight = None;
     wait_until("an update ends as unknown", || {
         old.set_timeout(PATIENCE);
@@ -51,6 +52,7 @@ fn a_benchmark_ends_once_its_cluster_has_gone_back() {
         let arguments = format!("moves --records 20000 --workers 2 --warm-up 0.2 --seconds 60 {load}");
         let mut run = Run::start(command, &arguments);
         run.await_measuring();
+        common::connect(&cluster).sync().unwrap();
         machines.cut_power();
         machines.start();
         let (has_succeeded, _, errors) = run.finish();
