@@ -735,6 +735,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 460: turns and drops starved other updates](bugs/bug-460-turns-and-drops-starve-others.md)
 - [Bug 461, partly open: waiting clients flooded the agents, and refusals passed for damage](bugs/bug-461-waiting-clients-flood-the-agents.md)
 - [Bug 463: a crash in a turn kept the transaction waiting for 6 to 8 s](bugs/bug-463-failover-in-a-turn-is-tripled.md)
+- [Bug 466, partly open: `farline bench` ran on after its cluster had gone back](bugs/bug-466-bench-runs-on.md)
 - [Bug 467: a map counted on a log that its keeper had dropped, and two crashes stranded 15 shards](bugs/bug-467-silent-keeper-has-dropped-the-log.md)
 - [A paused keyed `delete` went on, and deleted a key that was inserted meanwhile](bugs/bug-468-paused-keyed-delete-lands-late.md)
 - [A name with `\"` before a line break was exported as CSV that `load` refused](bugs/bug-469-keyed-export-cannot-be-loaded.md)
@@ -762,12 +763,15 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 491: an old client's `join` failed with `Failed` after a power cut](bugs/bug-491-join-misses-a-power-cut.md)
 - [Bug 492: `Group::table` ignored what it was asked for](bugs/bug-492-group-table-ignores-what-is-asked.md)
 - [Bug 493: a node that joined had drained members let go too soon](bugs/bug-493-a-joiner-released-drained-members.md)
+- [Bug 494: `status` offered a recovery that lost confirmed updates as safe to run](bugs/bug-494-advice-loses-a-durable-cut.md)
+- [Bug 495: `status` offered only to lose every table, where emptying one disk would have done](bugs/bug-495-a-refused-disk-is-not-named.md)
 - [Bug 496: `farline down` deleted the logs of another cluster](bugs/bug-496-down-deletes-another-clusters-logs.md)
 - [Bug 497: a cluster that came back without room for every copy never took a change](bugs/bug-497-mending-never-ends-without-room.md)
 - [Bug 498: the advised `recover --empty` never ended](bugs/bug-498-empty-recovery-never-ends.md)
 - [Bug 499: an `up` that failed forgot whose logs count](bugs/bug-499-failed-up-forgets-the-logs.md)
 - [Bug 500: `status` offered logs that had been passed over](bugs/bug-500-advice-takes-passed-over-logs.md)
 - [Bug 501: a power cut just after `up` leaves it waiting for logs that never were](bugs/bug-501-early-cut-blocks-up.md)
+- [Bug 502: `outcome` waited for an update that the client never had](bugs/bug-502-outcome-of-a-strange-id.md)
 
 ## Older words
 
