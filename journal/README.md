@@ -772,6 +772,8 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 500: `status` offered logs that had been passed over](bugs/bug-500-advice-takes-passed-over-logs.md)
 - [Bug 501: a power cut just after `up` leaves it waiting for logs that never were](bugs/bug-501-early-cut-blocks-up.md)
 - [Bug 502: `outcome` waited for an update that the client never had](bugs/bug-502-outcome-of-a-strange-id.md)
+- [Bug 503: an old member of etcd hid a restore, and two sides served](bugs/bug-503-old-member-withdraws-a-restore.md)
+- [Bug 504: `farline secret` gave up on an etcd that was just starting](bugs/bug-504-secret-does-not-wait-for-etcd.md)
 
 ## Older words
 

@@ -19,6 +19,8 @@ Only a node that had no other reason to distrust the store may end the doubt. Ot
 **A wrong guess.** The first version gave that trust only after a response with the node's own map. The story passed, since it had the node read once, and the real cluster stayed stuck:
 a calm node never reads after its map has opened. The response that comes with the break now counts, and the story no longer reads.
 
+**Another wrong guess.** It was enough that the late answers would have prevented the break. One old member could so withdraw a real restore ([bug 503](bugs/bug-503-old-member-withdraws-a-restore.md)).
+
 **What is left.** The appeal is in the node's memory. If every node that has put the map in doubt ends before the silent machine returns, an operator is still needed.
 
 ## A first look (458)

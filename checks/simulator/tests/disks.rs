@@ -87,6 +87,11 @@ fn after_power_cuts_it_comes_back_to_one_committed_state_with_all_that_was_durab
 }
 
 #[test]
+fn the_power_cuts_that_once_failed_pass() {
+    require_all_pass([400_306, 401_641, 401_803, 402_887].into_iter().map(|it| BLACKOUT_SEEDS.start + it));
+}
+
+#[test]
 fn a_disk_that_keeps_the_tables_away_is_named() {
     require_all_pass([BLACKOUT_SEEDS.start + 84].into_iter());
 }

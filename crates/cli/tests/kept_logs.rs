@@ -6,6 +6,8 @@ use std::fs;
 use std::process::Command;
 
 use common::{FARLINE, Sandbox, fail, signal, succeed, wait_until};
+use farline_node::UnusedLog;
+use farline_protocol::redo::{LABEL, Label};
 use rustix::process::Signal;
 
 struct Laptop(Sandbox);
@@ -112,11 +114,15 @@ fn a_start_that_fails_does_not_forget_the_logs_on_a_disk_that_is_not_mounted() {
 }
 
 #[test]
-#[ignore = "a known issue: the store of a local cluster forgets who its members were"]
 fn a_power_cut_before_the_first_receipt_leaves_no_logs_to_wait_for() {
-    let laptop = Laptop(Sandbox::new());
-    laptop.run(&["up --nodes 3"]);
+    let laptop = Laptop::up("--nodes 3");
     laptop.signal_all(&[Signal::STOP, Signal::KILL]);
+    for node in 0..3 {
+        let folder = laptop.0.path(&format!("c/data/node-{node}/redo"));
+        let label = UnusedLog::take(&folder).unwrap().unwrap().label().unwrap();
+        fs::remove_dir_all(&folder).and_then(|()| fs::create_dir(&folder)).unwrap();
+        fs::write(folder.join(LABEL), Label { receipt: None, ..label }.encode()).unwrap();
+    }
     assert!(laptop.run(&["up"]).starts_with("3 nodes"));
 }
 

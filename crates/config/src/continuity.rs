@@ -2,10 +2,10 @@
 //!
 //! Nothing in a store's data can show that, since a backup has it all. But etcd is restored only by starting its members
 //! anew, and each tells in its metrics when its process began. A directory's head is one file for all its life.
-//! To write an old value into a running etcd is a break too.
+//! To write an old value into a running etcd is a break too, and so is an answer from another etcd.
 //!
 //! A verdict cannot wait for members that are silent. So a break that they could still outvote is reported, but stays under
-//! *appeal*. It is withdrawn if their late answers would have prevented it.
+//! *appeal*. It is withdrawn if most members turn out to have run on. Fewer may be what is left of a store that was replaced.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::channel;
@@ -71,11 +71,12 @@ struct Appeal {
 }
 
 impl Appeal {
-    /// Whether the store has run on after all, once that is decided.
-    fn hear(&mut self, lives: &[Life]) -> Option<bool> {
+    /// Whether a store of so many `parts` has run on after all, once that is decided.
+    fn hear(&mut self, lives: &[Life], parts: usize) -> Option<bool> {
         self.answers.extend(lives.iter().map(|life| (life.part.clone(), life.clone())));
         let (same, other) = self.before.tally(self.answers.values());
-        (same > other || self.before.0.len() <= 2 * other).then_some(same > other)
+        let has_run_on = same > other && 2 * same > parts;
+        (has_run_on || self.before.0.len() <= 2 * other).then_some(has_run_on)
     }
 }
 
@@ -83,14 +84,14 @@ impl Appeal {
 struct Known {
     lives: Lives,
     /// That of the value in etcd.
-    origin: Option<(u64, u64)>,
+    origin: Option<[u64; 3]>,
     /// The worst that has been found since the last [`Continuity::check`].
     unreported: Break,
     appeal: Option<Appeal>,
 }
 
 impl Known {
-    fn note(&mut self, lives: Vec<Life>, origin: Option<(u64, u64)>) {
+    fn note(&mut self, lives: Vec<Life>, parts: usize, origin: Option<[u64; 3]>) {
         let is_rewritten = self.origin.zip(origin).is_some_and(|(old, new)| old != new);
         self.origin = origin.or(self.origin);
         let (same, other) = self.lives.tally(&lives);
@@ -102,7 +103,7 @@ impl Known {
             self.appeal = may_appeal.then(|| Appeal { before: self.lives.clone(), answers: BTreeMap::new() });
             self.unreported = Break::Found;
         }
-        if let Some(has_run_on) = self.appeal.as_mut().and_then(|appeal| appeal.hear(&lives)) {
+        if let Some(has_run_on) = self.appeal.as_mut().and_then(|appeal| appeal.hear(&lives, parts)) {
             self.appeal = None;
             if has_run_on {
                 self.unreported =
@@ -143,12 +144,14 @@ impl Continuity {
     }
 
     fn ask(&self, store: &mut ConfigStore, is_urgent: bool) -> Option<MutexGuard<'_, Known>> {
-        let (lives, origin) = match &mut store.0 {
-            Backend::Directory(directory) => (Vec::from_iter(directory.life()), None),
-            Backend::Etcd(etcd) => (self.ask_members(&mut etcd.members, is_urgent), etcd.origin),
+        let (lives, parts, origin) = match &mut store.0 {
+            Backend::Directory(directory) => (Vec::from_iter(directory.life()), 1, None),
+            Backend::Etcd(etcd) => {
+                (self.ask_members(&mut etcd.members, is_urgent), etcd.members.endpoints().len(), etcd.origin)
+            }
         };
         let mut known = (!lives.is_empty()).then(|| self.known())?;
-        known.note(lives, origin);
+        known.note(lives, parts, origin);
         Some(known)
     }
 
@@ -197,7 +200,8 @@ mod tests {
         for look in looks.split(' ') {
             let answers = look.char_indices().filter(|(_, life)| life.is_ascii_digit());
             let lives = answers.map(|(part, life)| Life { part: part.to_string(), began: Some(life.into()) });
-            known.note(lives.collect(), Some((1, look.contains('!').into())));
+            let parts = look.trim_end_matches(['!', '?']).len();
+            known.note(lives.collect(), parts, Some([1, 1, look.contains('!').into()]));
             findings.extend(look.ends_with('?').then(|| std::mem::take(&mut known.unreported)));
         }
         findings.split_off(1)
@@ -210,8 +214,9 @@ mod tests {
             ("111? -21? -21? 121? 121?", &[Found, None, Withdrawn, None][..]),
             ("111? -21 121?", &[None]),
             ("11111? -2211? 12211?", &[Found, Withdrawn]),
-            // Only parts answer that have joined since.
-            ("111? ---11? 1--11?", &[Found, Withdrawn]),
+            // Parts that have joined since, or too few that have run on, may be of two stores.
+            ("111? ---11? 1--11?", &[Found, None]),
+            ("11111? ----2? 11--2?", &[Found, None]),
             ("111? -21? 221? 221?", &[Found, None, None]),
             // A part that was started anew still counts when it has fallen silent.
             ("111? -21? --1? 2-1?", &[Found, None, Found]),

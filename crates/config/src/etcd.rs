@@ -36,8 +36,9 @@ pub(crate) struct Etcd {
     count_key: String,
     /// How many swaps the value that was last read or written has behind it.
     swaps: u64,
-    /// When its key was created, and how often that was written otherwise. No swap changes these.
-    pub origin: Option<(u64, u64)>,
+    /// The id of the etcd that has answered, when its key was created, and how often that was written otherwise. No swap
+    /// changes these.
+    pub origin: Option<[u64; 3]>,
     /// Asks for the value and its checksum.
     range: Value,
     /// Asks for the parity too.
@@ -110,7 +111,7 @@ impl Etcd {
         // A range is linearizable unless it asks not to be.
         for range in [self.range.clone(), self.whole_range.clone()] {
             let body = self.members.ask("range", range, None)?.body;
-            let Some(Held { version, value }) = self.held(&body)? else { return Ok(None) };
+            let Some(Held { version, value }) = self.held(&body, &body)? else { return Ok(None) };
             if let Some(value) = value {
                 let value = compression::value_of(value)?;
                 self.keep(version, &value);
@@ -134,7 +135,8 @@ impl Etcd {
                 // It may have been only the response that was damaged, and another swap has built on this one.
                 None => break,
             };
-            match self.held(&body["responses"][0]["response_txn"]["responses"][4]["response_range"])? {
+            let range = &body["responses"][0]["response_txn"]["responses"][4]["response_range"];
+            match self.held(&body, range)? {
                 Some(Held { version, value: Some(held) }) if held == value => {
                     self.keep(version, plain);
                     return Ok(Some(version));
@@ -191,13 +193,17 @@ impl Etcd {
         Ok(Some(body))
     }
 
-    fn held(&mut self, range: &Value) -> Result<Option<Held>, Error> {
+    /// What a `range` shows, which is all or a part of the response `body`.
+    fn held(&mut self, body: &Value, range: &Value) -> Result<Option<Held>, Error> {
         let swaps =
             find(range, &self.count_key).and_then(|it| str::from_utf8(&bytes(it)?).ok()?.parse().ok());
         (self.swaps, self.origin) = (swaps.unwrap_or(0), None);
         let Some(found) = find(range, &self.key) else { return Ok(None) };
         let other_writes = number(&found["version"]).map(|writes| writes.wrapping_sub(self.swaps));
-        self.origin = number(&found["create_revision"]).zip(other_writes);
+        let etcd = number(&body["header"]["cluster_id"]).unwrap_or(0);
+        self.origin = number(&found["create_revision"])
+            .zip(other_writes)
+            .map(|(created, writes)| [etcd, created, writes]);
         // An older build writes no checksum, and its value must be read for its versions to be named.
         let beside = |key| find(range, key).filter(|it| it["mod_revision"] == found["mod_revision"]);
         let value = bytes(found).and_then(|value| match beside(&self.checksum_key) {

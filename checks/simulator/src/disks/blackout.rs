@@ -237,7 +237,7 @@ impl World {
     ) -> Result<(), Violation> {
         self.new_clerk();
         let (mut deadline, mut troubled_at) = (self.stage.now + COMEBACK_MAX, self.stage.now);
-        let mut has_repaired = false;
+        let (mut has_repaired, mut emptied) = (false, BTreeSet::new());
         while !self.run_until(millis(200), |world| {
             is_enough(world) || (world.stage.scheduled % 16 == 0 && world.is_serving())
         })? {
@@ -263,7 +263,7 @@ impl World {
             else {
                 continue;
             };
-            if let Some(address) = self.refused_disk(&prospect) {
+            if let Some(address) = self.refused_disk(&prospect).filter(|&it| emptied.insert(it)) {
                 self.empty_disk(address);
                 (deadline, troubled_at) = (now + COMEBACK_MAX, now);
                 continue;

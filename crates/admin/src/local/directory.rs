@@ -87,7 +87,7 @@ impl ClusterDirectory {
         // The checkpoints stay, and so does the store's word on which of them is the last, and on whose logs count.
         let store = || ClusterName::Directory(self.path.clone()).config_store();
         let _there_may_be_no_store = crate::carry_out_will(&ClusterName::Directory(self.path.clone()));
-        let next = self.stored().map_or_else(Configuration::for_founding, |it| it.without_nodes());
+        let next = self.next_configuration().unwrap_or_else(Configuration::for_founding);
         if marked {
             self.remove_contents()?;
         } else {
@@ -237,7 +237,7 @@ impl ClusterDirectory {
         let spent = if logs == Fate::Kept { self.spent_clusters(self.has_nodes()?) } else { Vec::new() };
         let stopped = self.stop_processes()?;
         // Only the store knows which logs the next start must wait for.
-        if logs == Fate::Stay && self.stored().is_some_and(|it| it.without_nodes().awaits_redo_logs()) {
+        if logs == Fate::Stay && self.next_configuration().is_some_and(|it| it.awaits_redo_logs()) {
             return Ok(Some(stopped));
         }
         self.note_clusters()?;

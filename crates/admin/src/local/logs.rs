@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use farline::rpc::Rpc;
 use farline_node::{REDO_FOLDER, UnusedLog};
+use farline_protocol::map::{Configuration, Map};
 use serde::{Deserialize, Serialize};
 
 use super::directory::{ClusterDirectory, is_numbered, list, remove, remove_if_empty};
@@ -158,6 +159,27 @@ impl ClusterDirectory {
         };
         let saved = stored.given_up.last().filter(|_| is_saved).map(|it| it.cluster);
         saved.into_iter().chain(has_nodes.then(empty).flatten()).collect()
+    }
+
+    /// What the store is to say to the next nodes, now that these have ended.
+    pub(super) fn next_configuration(&self) -> Option<Configuration> {
+        let stored = self.stored()?;
+        Some(
+            stored.without_nodes_whose_logs_count(stored.map().is_some_and(|map| self.may_have_logs_of(map))),
+        )
+    }
+
+    /// P20: only the disks of all its members can show that a cluster has ended before its first receipt.
+    fn may_have_logs_of(&self, map: &Map) -> bool {
+        let label = |folder: &PathBuf| UnusedLog::take(folder).ok()??.label();
+        let mut unused = Vec::from_iter(self.log_folders().unwrap_or_default().iter().filter_map(label));
+        unused.retain(|label| {
+            label.stakes().is_empty()
+                && label.receipt.as_ref().is_none_or(|it| it.made_in().cluster != map.cluster)
+        });
+        map.members
+            .iter()
+            .any(|it| it.keeps_log && unused.iter().all(|label| !label.holders.contains(&it.id)))
     }
 
     /// Takes over from the store, which is about to be removed, whose logs are this directory's.

@@ -1,7 +1,7 @@
 //! An etcd that has lost its data is no reason to begin empty, or to go back to an old log.
 
 use crate::common::{self, Sandbox, wait_until};
-use crate::etcd_server::free_endpoint;
+use crate::etcd_server::{EtcdServer, free_endpoint};
 use crate::room::{Room, advice, said};
 
 /// Returns what `status` says once the nodes wait for an operator. Fails the test if they serve instead.
@@ -37,6 +37,14 @@ fn secret_says_how_to_found_the_cluster_if_it_cannot_reach_etcd() {
     let words = said(&mut sandbox.farline(&format!("secret --cluster etcd://{}/lab", free_endpoint())));
     assert!(words.contains("until you run `farline restore --empty`"), "{words}");
     assert!(sandbox.path(".config/farline/lab.secret").exists());
+}
+
+#[test]
+fn secret_waits_for_an_etcd_that_is_just_starting() {
+    let (sandbox, mut etcd) = (Sandbox::new(), EtcdServer::start());
+    etcd.restart();
+    let words = said(&mut sandbox.farline(&format!("secret --cluster etcd://{}/lab", etcd.endpoint)));
+    assert!(words.contains("copy this file") && !words.contains("--empty"), "{words}");
 }
 
 #[test]

@@ -82,6 +82,23 @@ fn a_restart_beside_a_silent_member_is_a_break_only_until_that_answers() {
 }
 
 #[test]
+fn a_copy_in_another_etcd_is_a_break_though_the_first_runs_on() {
+    let mut both = [(); 2].map(|()| EtcdServer::start());
+    let mut store = cluster_in(&both).parse::<farline_config::ClusterName>().unwrap().config_store();
+    both[1].silence();
+    store.swap(None, b"first").unwrap().unwrap();
+    let (continuity, snapshot) = (begin(&mut store), both[0].snapshot());
+    both[0].silence();
+    both[1].restore(&snapshot);
+    check(&Continuity::default(), &mut both[1].cluster("lab").config_store());
+    both[0].wake();
+    both.reverse();
+    let mut copy = cluster_in(&both).parse::<farline_config::ClusterName>().unwrap().config_store();
+    assert_eq!(check(&continuity, &mut copy), Break::Found);
+    assert!((0..5).all(|_| check(&continuity, &mut copy) != Break::Withdrawn));
+}
+
+#[test]
 fn old_values_that_are_written_into_a_running_etcd_are_a_break_and_swaps_are_none() {
     let etcd = EtcdServer::start();
     let (mut store, mut other) = (etcd.cluster("c").config_store(), etcd.cluster("c").config_store());

@@ -42,9 +42,14 @@ impl UnusedLog {
         Ok(!self.names()?.iter().any(|name| is_log(name)))
     }
 
+    /// Its label, if that can be read.
+    pub fn label(&mut self) -> Option<Label> {
+        Label::read(&mut self.directory).ok()
+    }
+
     /// The cluster whose receipt it has.
     pub fn cluster(&mut self) -> Option<u64> {
-        Some(Label::read(&mut self.directory).ok()?.receipt?.made_in().cluster)
+        Some(self.label()?.receipt?.made_in().cluster)
     }
 
     /// Whether there were tables when it ended. In any doubt, there were.

@@ -126,10 +126,15 @@ impl Configuration {
 
     /// What the next nodes are to find, where all of these are known to have ended and the next have another secret.
     pub fn without_nodes(&self) -> Configuration {
+        self.without_nodes_whose_logs_count(self.map().is_some_and(|map| map.keeps_logs()))
+    }
+
+    /// The same, for one who knows whether the map's cluster has left anything in its logs.
+    pub fn without_nodes_whose_logs_count(&self, logs_count: bool) -> Configuration {
         let rest = match self.map() {
             None => self.clone(),
             Some(_) if self.is_unused => self.cleared_as_unused(),
-            Some(map) if map.keeps_logs() => {
+            Some(map) if logs_count => {
                 let (nodes, cluster) = (map.members.len(), Some(map.cluster));
                 let stopped =
                     Some(Bequest { checkpoint: None, nodes, shards: None, is_in_log: true, cluster });

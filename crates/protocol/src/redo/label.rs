@@ -98,7 +98,8 @@ impl Label {
         Ok(Label { unlabelled: unlabelled.into_iter().collect(), ..Label::blank(disk) })
     }
 
-    fn encode(&self) -> Vec<u8> {
+    /// The bytes of its file.
+    pub fn encode(&self) -> Vec<u8> {
         let body = serde_json::to_string(self).expect("a label is plain data") + "\n";
         format!("{MAGIC}{FORMAT} {:016x}\n{body}", checksum(FORMAT, &body)).into_bytes()
     }

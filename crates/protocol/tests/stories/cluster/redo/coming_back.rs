@@ -99,7 +99,6 @@ impl Story {
             story.rig.configuration.map().is_some_and(|it| Some(it.cluster) != old)
         });
         self.run(100);
-        self.await_that(8000, |story| !story.is_mending());
         self.rig.client = ClientEngine::new(self.rig.now_ms);
         self.rig.client.introduce(self.rig.configuration.addresses());
         self.rig.describe();
@@ -109,6 +108,7 @@ impl Story {
         self.additions.values_mut().for_each(|cuts| cuts.retain(|&cut| cut <= kept));
         if self.rig.host(sequencer).node.metadata().is_some_and(|it| !it.tables.is_empty()) {
             self.assert_records();
+            self.await_that(8000, |story| !story.is_mending());
             self.update(3);
             self.assert_records();
         }
