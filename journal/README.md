@@ -534,7 +534,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 302: `status` advises an empty start beside a checkpoint](bugs/bug-302-status-advises-an-empty-start.md)
 - [Bug 303: `farline start` hides a mismatch of TLS](bugs/bug-303-start-hides-a-mismatch-of-tls.md)
 - [Bug 304: some ordinary graphs are refused](bugs/bug-304-ordinary-graphs-are-refused.md)
-- [Bug 305, partly open: after a power cut, the nodes keep etcd too busy to serve](bugs/bug-305-etcd-storm-after-a-power-cut.md)
+- [Bug 305: after a power cut, the nodes keep etcd too busy to serve](bugs/bug-305-etcd-storm-after-a-power-cut.md)
 - [Bug 306: the witness took nodes that were cut off for out of reach](bugs/bug-306-witness-overlooks-ferries.md)
 - [Bug 307: a sealed member vouched for the old map, and the forgotten map served all the same](bugs/bug-307-sealed-member-vouches.md)
 - [Bug 308: the update of a writer that was frozen in a crowd appeared late](bugs/bug-308-frozen-writer-in-a-crowd.md)

@@ -155,3 +155,39 @@ A tester who had written none of these read their diffs.
 | How long a crowd bears a silent or a slow member | **The limits are looser, as the rule is**, and the changes above say by how much. Each is now bounded on both sides, and the promise of 5 s has a new story. |
 | `after_some_lookups_in_each_shard…` has four records in each shard. | As strict. It is not a test of faults. |
 | The tests that came with bugs 407 to 410 | They only add cases and checks. |
+
+## Verdicts on the rules of disks
+
+A reader who had written none of these read every change to an existing test, rig or judge since `acc21263`, and ran nothing. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The stories' `await_comeback` waits up to 8 s until changes are let in. | **It was weaker, and has been mended.** P21 holds back only changes, but the first read waited too. Now only the update waits, as the rule requires. |
+| The simulator's operator empties a disk that a recovery refuses (bug 495). | **It is weaker, as P18 is.** With at most two damaged disks, a recovery used to be due without that. The disk must have been struck already, and all that was durable is still due. Each emptying renews the deadline, so the operator now empties a disk only once in a wait. |
+| `Lab::cut_power` also rewrites the store's map, to say that no logs were kept. | **It is weaker, as P20 is.** Those tests are now of a cluster without logs. They no longer restore a checkpoint where logs were kept and all are lost, and the reader found no other test that does. **A new test in `outlasting/advice.rs` does that.** |
+| `second-cluster.ron` was deleted, and so were the rows of four seeds with power cuts. | **That was weaker, and has been mended.** A store that goes back to a permit still lets a second cluster be founded. The script still fails, and is back unchanged with its known issue. The four seeds are now a test that must pass. |
+| `etcd-storm-after-a-power-cut.py` is deleted. | **It is weaker.** The script is reported to have passed three runs of three. The new tests count requests, but none restores on starved machines. **It is back, as a long check that must pass.** |
+| Two tests in `checkpoints/stopping.rs` come back on five nodes, and not on three. | **They are weaker, as the rule is.** After a short checkpoint the next start needs every disk (bug 414). The counts must be the same, and another test still goes from five nodes to three. |
+| A second `sync` with nothing new has 1 s in the story, where it had one answer. | **The limit is looser, as P9 is.** It must now wait for a fresh receipt, and a new story requires that a dead disk holds it up. |
+| `a_creation_or_a_drop_that_was_cut_short…` expects parts without a head to stay. | **It is weaker, as the product is.** They must still be in nobody's way, and their number is checked exactly. The check of a lost part has moved to a new test. |
+| The test of the back-off from a silent etcd is deleted. | The back-off has gone. The tests in `store/lines.rs` allow a silent member only one read, which is stricter. |
+| The walk runs whatever `status` prints on a line of its own, and a stall with logs fails it. | It is stricter, since advice that loses a confirmed update now breaks the walk. |
+| The walk has three new kinds of step, and gives `--redo on`. | Its checks are as strict. Each seed with logs now draws other steps, and the earlier kinds get 71 draws of 100. Its disks are in memory, so it no longer tests that a log is the default. |
+| The simulator judges deletions and stated losses. | It is stricter, and draws none of the run's dice. |
+| The simulator waits for the script's own faults to end, and follows a recovery after crashes that leave no member. | It is as strict, as [the first check](flaky-tests.md#the-disks-judge) found. Such a run used to be given no trial of its recovery. |
+| The rigs' stores begin with a permit, and three tests in `failover/forgetful_store.rs` run `restore --empty`. | They are as strict, and differ as P22 does. The second cluster is still founded, and the checks are the same. The simulator's store can go back to the permit or beyond it. |
+| Two stories now belong to P18, and one of them also runs with a permit. | They are stricter by that case. Each must still fail without its rule, and P10 keeps two stories. |
+| `a_cut_that_one_recovery_has_left_out…` gives an order, and the story of three old disks requires a last resort. | They are stricter. The cluster must now wait for that order, since a disk is missing (P10). |
+| `a_restarted_member_ends_the_doubt…` stops the node between two notes, and forges the epoch after the store's. | It is as strict. The old test could forge a note that was true (bug 470). |
+| Three tests take a restore from within a sentence of `status`. | They differ, as the advice does. Two still run it and check the record, and the third now requires the checkpoint's name. |
+| The audit's `restore_after_drains` names the checkpoint from before the drains. | It is as strict. A drain now takes a new checkpoint, which has a test of its own. |
+| Two tests in `redo.rs` cut the power in place of `down`, or give `--redo on`. | They are as strict. `down` now sets logs aside, and `up` remembers `--redo off`. |
+| A client from before a repair must get `WentBack`, and a run with too long a key must fail before it changes anything. | Both are stricter. |
+| `condensed` runs the disks while it waits, a drain's warning has new words, and the rigs have new fields. | They are as strict, with the same limits. |
+| The models, the bindings' tests and Slurm's test have grown. | They only add cases. |
+| `a_power_cut_before_the_first_receipt…` is no longer ignored, and writes labels without a receipt. | It is stricter, since it no longer depends on a race. |
+| A case of `a_break_is_withdrawn_only_if…` now expects the break to stand. | It is stricter, as the rule is (bug 503). |
+| Some tests are marked as ignored. | All of those are new, and each shows a known issue. No existing test has been marked so. |
+
+Two changes came later. The kept script 22500000256 stalls node 5 in place of node 1, which one of its crashes now happens to hit, so that the stall found no victim.
+A row of the unit test of withdrawn breaks forbids what it had required (bug 503).

@@ -1,6 +1,6 @@
-# Bug 305, partly open: after a power cut, the nodes keep etcd too busy to serve
+# Bug 305: after a power cut, the nodes keep etcd too busy to serve
 
-The random walk found it, with eight machines on one core, in 1839ed06 too. `checks/known/etcd-storm-after-a-power-cut.py` shows it.
+The random walk found it, with eight machines on one core, in 1839ed06 too. `checks/known/etcd-storm-after-a-power-cut.py` showed it, and must now pass.
 
 The back-off below has since given way to [one request at a time](../one-request-at-a-time.md), and so has its test.
 
@@ -23,7 +23,7 @@ A limit of one handshake at a time for each member was not built. The handshakes
 
 **Cost.** After 3 s of silence from all members, the first answer can come 0.4 s later for each member that stays silent.
 
-**What is left.** The first restores still fail, probably because one prompt answer restores a thread's pace. The supervisor's and the
+**What was left until then.** The first restores still failed, probably because one prompt answer restores a thread's pace. The supervisor's and the
 lookout's threads could be patient, but C10 counts on the lookout's promptness.
 
 ## In the walk

@@ -9,6 +9,6 @@ By reading, the four were still half of a roll, so no receipt could come into fo
 
 **Fix.** A node says that only once it has looked in the metadata of the present epoch.
 
-**Test.** `checks/simulator/tests/failed-once/30000700130.ron`. Under other seeds' traffic, that script failed in 10 runs of 40 without the fix, and in none with it.
+**Test.** `a_node_that_has_just_joined_lets_no_enrolled_member_go` runs that seed's script under the traffic of twelve others. It failed in 10 runs of 40 without the fix, and in none with it.
 
 **Cost.** A drain may take one more tick.

@@ -84,7 +84,9 @@ def long_steps() -> list[Step]:
     fleet = "cargo test --locked --workspace --all-features --test fleet -- --ignored _of_256"
     first = [BUILD_RELEASE, BUILD_PYTHON, models, Step("fleet", fleet)]
     known = Step("known", f"{RELEASED} checks/known/run mostly", [BUILD_RELEASE, BUILD_PYTHON], first)
-    audit = Step("audit", f"{RELEASED} checks/audit/run.py", [BUILD_RELEASE], [*first, known])
+    starved = "python3 -B checks/known/etcd-storm-after-a-power-cut.py"
+    storm = Step("storm", f"{RELEASED} {starved}", [BUILD_RELEASE], [*first, known])
+    audit = Step("audit", f"{RELEASED} checks/audit/run.py", [BUILD_RELEASE], [*first, known, storm])
     examiner = Step(
         "examiner", f"{RELEASED} checks/audit/run.py examined job", [BUILD_RELEASE], [*first, known, audit]
     )
@@ -96,7 +98,7 @@ def long_steps() -> list[Step]:
     newcomer = Step("newcomer", f"{PLAIN} {stories}", [wheel])
     walks = "checks/walk/run 1 200 && checks/walk/run 1 200 --no-redo"
     walk = Step("walk", f"{RELEASED} {walks}", [BUILD_RELEASE], [wheel, newcomer])
-    return [*first, known, audit, examiner, wheel, newcomer, walk]
+    return [*first, known, storm, audit, examiner, wheel, newcomer, walk]
 
 
 def chosen_steps() -> tuple[list[Step], bool]:

@@ -96,6 +96,13 @@ fn a_disk_that_keeps_the_tables_away_is_named() {
     require_all_pass([BLACKOUT_SEEDS.start + 84].into_iter());
 }
 
+#[test]
+fn a_node_that_has_just_joined_lets_no_enrolled_member_go() {
+    let script = |seed| under_traffic(include_str!("joiner-among-drains.ron"), seed);
+    let summary = sweep(0..12, cores(), 1, |seed| run(&script(seed), Detail::Quiet));
+    assert!(summary.violations.is_empty(), "{summary}");
+}
+
 fn salvaged(seed: u64) -> Script {
     under_traffic(include_str!("salvaged-disks.ron"), seed)
 }

@@ -41,6 +41,27 @@ fn status_advises_nothing_beside_disks_that_are_not_mounted() {
 }
 
 #[test]
+fn the_last_resort_brings_the_checkpoint_back_once_all_the_logs_are_gone() {
+    let mut room = Room::serving(3);
+    room.confirm(2);
+    room.run("checkpoint");
+    room.confirm(3);
+    room.cut_power();
+    (0..3).for_each(|node| fs::remove_dir_all(room.disk(node).join("redo")).unwrap());
+    room.start(0..3);
+    let mut command = None;
+    wait_until("status names a restore", || {
+        let status = room.status();
+        let named =
+            status.split('`').find(|it| it.starts_with("farline restore") && it.contains("--checkpoint"));
+        command = named.and_then(|it| Some(format!("restore --force {}", it.split_once("--force")?.1)));
+        command.is_some()
+    });
+    room.run(&command.unwrap());
+    room.assert_has(2);
+}
+
+#[test]
 fn status_advises_nothing_while_the_nodes_have_yet_to_read_their_logs() {
     let mut room = Room::serving(5);
     room.cut_power();
