@@ -54,7 +54,7 @@ fn the_last_resort_brings_the_checkpoint_back_once_all_the_logs_are_gone() {
         let status = room.status();
         let named =
             status.split('`').find(|it| it.starts_with("farline restore") && it.contains("--checkpoint"));
-        command = named.and_then(|it| Some(format!("restore --force {}", it.split_once("--force")?.1)));
+        command = named.and_then(|it| Some(format!("restore --force{}", it.split_once("--force")?.1)));
         command.is_some()
     });
     room.run(&command.unwrap());
