@@ -6,7 +6,7 @@ use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::model::metadata::Cut;
 use crate::model::stop::{Bequest, Resumption, Will};
-use crate::wire::version::Versions;
+use crate::model::versions::Versions;
 use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;

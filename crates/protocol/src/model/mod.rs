@@ -29,3 +29,4 @@ pub mod stop;
 pub mod table;
 pub mod tally;
 pub mod update;
+pub mod versions;

@@ -343,6 +343,23 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it changes which tables there are, or their sizes or names.
+    pub(crate) fn changes_tables(&self) -> bool {
+        use Command::{Create, CreateAll, Drop, Grow, GrowAll, Install, Rename, Restore, Restored};
+        matches!(
+            self,
+            Create(_)
+                | CreateAll(_)
+                | Grow(..)
+                | GrowAll(_)
+                | Rename(..)
+                | Install { .. }
+                | Drop(_)
+                | Restore(_)
+                | Restored(..)
+        )
+    }
+
     /// Whether it is sent as a [`Request::Order`]. A stray copy of any other changes nothing that a client can see:
     /// it pins a state that nobody reads, begins a session that nobody uses, or draws a stop out a little.
     pub(crate) fn needs_fence(&self) -> bool {

@@ -7,8 +7,8 @@ use crate::map::{Configuration, GivenUp, Map};
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::stop::Bequest;
+pub use crate::model::versions::Versions;
 use serde::{Deserialize, Serialize};
-use std::fmt;
 use std::net::SocketAddr;
 
 /// The version of the messages, of the configuration store's value, and of the layouts in registered memory.
@@ -20,22 +20,7 @@ pub fn version() -> String {
     format!("{}+{}.{PROTOCOL}", env!("CARGO_PKG_VERSION"), farline_verbs::VERSION)
 }
 
-/// What a build speaks. These two fields keep their names in every version. Zero is for a build from
-/// before the configuration store had them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Versions {
-    fabric: u64,
-    protocol: u32,
-}
-
 const OURS: Versions = Versions { fabric: farline_verbs::VERSION, protocol: PROTOCOL };
-
-impl fmt::Display for Versions {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "fabric {} and protocol {}", self.fabric, self.protocol)
-    }
-}
 
 /// The configuration store's value, in JSON.
 #[derive(Serialize, Deserialize)]

@@ -83,17 +83,7 @@ impl Commands {
                     return Ok(None);
                 }
             }
-            Command::Create(_)
-            | Command::CreateAll(_)
-            | Command::Grow(..)
-            | Command::GrowAll(_)
-            | Command::Rename(..)
-            | Command::Install { .. }
-            | Command::Drop(_)
-            | Command::Restore(_)
-            | Command::Restored(..)
-                if draft.metadata.stop.is_some() =>
-            {
+            _ if command.changes_tables() && draft.metadata.stop.is_some() => {
                 return Err(Response::Rejected(Rejection::Stopping).into());
             }
             Command::Join { cluster, previous, .. }
@@ -110,17 +100,9 @@ impl Commands {
             {
                 return Ok(Some(Owed::Recalled(session)));
             }
-            Command::Create(_)
-            | Command::Grow(..)
-            | Command::CreateAll(_)
-            | Command::GrowAll(_)
-            | Command::Rename(..)
-            | Command::Install { .. }
-            | Command::Drop(_)
-            | Command::Restore(_)
-            | Command::Restored(..)
-            | Command::Join { .. }
-                if draft.metadata.is_mending && draft.metadata.stop.is_none() =>
+            _ if (command.changes_tables() || matches!(command, Command::Join { .. }))
+                && draft.metadata.is_mending
+                && draft.metadata.stop.is_none() =>
             {
                 return Err(Response::NotNow(MENDING.into()).into());
             }
