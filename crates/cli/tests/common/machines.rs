@@ -27,6 +27,10 @@ impl Machines {
         let cluster = LocalCluster::without_nodes(Path::new(FARLINE), plan()).unwrap();
         let mut machines = Machines { handles: Vec::new(), folder: cluster.name().into(), keeps_logs };
         machines.start();
+        // A power cut before the first receipt leaves no log to come back from.
+        if keeps_logs {
+            crate::common::connect(&cluster).sync().unwrap();
+        }
         (cluster, machines)
     }
 
