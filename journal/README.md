@@ -140,6 +140,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
 - [test-command.md](test-command.md): a test command that is quick and sure.
 - [manual.md](manual.md): why the manual is divided by reader and task, and what following it to the letter found.
+- [what-the-fixes-cost.md](what-the-fixes-cost.md): what the fixes since acc21263 cost in speed and in waiting.
 - [flaky-tests.md](flaky-tests.md): tests that fail now and then, and how likely a draw of seeds is to fail.
 - [testing-the-rules-of-disks.md](testing-the-rules-of-disks.md): the walks, the tests and the judge that check the rules of disks.
 

@@ -191,3 +191,4 @@ A reader who had written none of these read every change to an existing test, ri
 
 Two changes came later. The kept script 22500000256 stalls node 5 in place of node 1, which one of its crashes now happens to hit, so that the stall found no victim.
 A row of the unit test of withdrawn breaks forbids what it had required (bug 503).
+The new rig `Machines` waits for a first `sync` once it has founded its cluster, since a power cut before the first receipt leaves no log, and failed one of its tests.

@@ -58,3 +58,5 @@ A tester who read the change found six bugs in it within half an hour (496 to 50
 - An operator has to act in more cases: for a missing or failed disk at a start, for a stranger's log, and for an old secret with a new etcd.
 - Changes wait at each start until every record is on three disks again. That grows with the tables, and is likely to be about a minute at 2 billion records on 64 machines, which has not been measured.
 - An idle `sync` takes a receipt, like any other.
+
+[what-the-fixes-cost.md](what-the-fixes-cost.md) has the figures.

@@ -10,4 +10,4 @@ Found by a tester of acc21263, on real processes.
 
 **Test.** `and_until_every_shard_is_in_three_memories` in `stories/cluster/redo/mending.rs`.
 
-**Cost.** Changes wait at each start; the rules' page has the figures.
+**Cost.** Changes wait at each start; [the figures](../what-the-fixes-cost.md) are 12 s in place of 5 with 1 GiB.
