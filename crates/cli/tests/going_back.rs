@@ -215,6 +215,8 @@ fn a_member_that_joins_only_after_a_power_cut_learns_of_it() {
 fn a_checkpoint_from_before_the_clients_own_cluster_has_none_of_its_changes() {
     let mut lab = Lab::start(true);
     let going_back = lab.checkpoint();
+    // Logs that end before a checkpoint do not come back by themselves.
+    lab.run("sync");
     lab.cut_power_and_start();
     let [(mut writer, table), (mut dropper, _)] = [(); 2].map(|()| lab.client());
     assert_eq!(writer.update(job(&table, 0)).unwrap(), Outcome::Committed);
