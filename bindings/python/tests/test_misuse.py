@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import operator
 import pickle
 import subprocess
 import sys
@@ -40,6 +41,23 @@ def test_nor_is_a_refused_row_true_in_whatever_is_made_of_the_array(client, grap
     assert outcomes[[2, 1]]["condition"].tolist() == [0, -1] and (outcomes == outcomes.copy()).all()
     outcomes[0] = outcomes[1]
     assert outcomes["committed"].tolist() == [True, True, False]
+
+
+def test_no_change_to_outcomes_is_lost_and_no_comparison_misleads(client, graph):
+    outcomes = client.update_each(farline.Update().require([0, 1, 2], graph.field("label"), "==", 1))
+    for rows in [outcomes, outcomes[:2], outcomes.copy()]:
+        for field in ["committed", "refused", "unknown", "condition"]:
+            with pytest.raises(ValueError, match="read-only"):
+                rows[field][0] = 1
+    for rows in [outcomes, np.asarray(outcomes), outcomes[1]]:
+        for other in [True, np.True_, 1, np.ones(3, bool)]:
+            for compare in [operator.eq, operator.ne]:
+                for pair in [(rows, other), (other, rows)]:
+                    with pytest.raises(TypeError, match="committed"):
+                        compare(*pair)
+    assert (outcomes[1] == outcomes).tolist() == [False, True, False]
+    outcomes[[0, 2]] = outcomes[[1, 1]]
+    assert outcomes["committed"].all()
 
 
 def test_a_verification_is_true_only_without_differences(client):

@@ -46,7 +46,11 @@ class Row:
         return FIELDS[field](np.int32(self.code))
 
     def __eq__(self, other: object) -> bool:
-        return self.code == other.code if isinstance(other, Row) else NotImplemented
+        if isinstance(other, Row):
+            return self.code == other.code
+        if isinstance(other, np.ndarray):
+            return NotImplemented
+        raise TypeError('an outcome can be compared only with another: compare its ["committed"] instead')
 
     def __hash__(self) -> int:
         return self.code
@@ -60,7 +64,10 @@ class Row:
 
 
 class Outcomes(np.ndarray[Any, Any]):
-    """An array of them, in which a field's name gives that field of every row."""
+    """An array of them, in which a field's name gives a copy of that field of every row.
+
+    The copy is read-only, since a change to it would not reach the rows.
+    """
 
     _as_made: tuple[bytes, Array, Array] | None = None
     """The addresses of its first rows, their codes, and those rows, so that no other takes such an address.
@@ -76,7 +83,9 @@ class Outcomes(np.ndarray[Any, Any]):
     def __getitem__(self, key: Any) -> Any:
         if not isinstance(key, str):
             return super().__getitem__(key)
-        return FIELDS[key](self._codes().reshape(self.shape))
+        field = np.asarray(FIELDS[key](self._codes().reshape(self.shape)))
+        field.flags.writeable = False
+        return field
 
     def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **kwargs: Any) -> Any:
         if ufunc not in (np.equal, np.not_equal):
@@ -92,7 +101,7 @@ class Outcomes(np.ndarray[Any, Any]):
 OUTCOME = np.dtype(object)
 """The dtype of an array of outcomes. A row is true if it was committed. The array and each row have the
 fields `committed`, `refused`, `unknown` and `condition`. The last is as in Outcome, and -1 unless the update
-was refused.
+was refused. The fields are read-only, but whole rows can be assigned.
 """
 
 
