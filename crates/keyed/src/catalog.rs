@@ -1,12 +1,13 @@
 //! Creating, opening, renaming and dropping keyed tables.
 //!
 //! Each is one order to the sequencer, which knows the [four tables](Makeup) for one. So a worker that fails or wakes late
-//! leaves nothing half done, and has nothing to clear up.
+//! leaves nothing half done, and has nothing to clear up. Format 1 also has `ready` set in the head before any key goes in,
+//! which its creator does, or else whoever opens it first.
 
 use crate::KeyedTable;
 use crate::ids::Hints;
 use crate::layout::{self, FIRST_DEPTH, KEY_BYTES_MAX, Parts};
-use farline::{Client, Error, Result, Schema, Table, Type};
+use farline::{Client, Comparison, Error, Result, Schema, Table, Type, Update};
 use farline_protocol::model::keyed::{self, Makeup, Piece};
 use farline_protocol::model::schema::check_name;
 use farline_protocol::model::table::TableSpec;
@@ -105,7 +106,24 @@ fn create(client: &mut Client, name: &str, key: Type, schema: &Schema) -> Result
     // If the first answer was lost, another client may have renamed or dropped it since.
     let head = tables.iter().find(|table| table.as_ref().nonce == Piece::Head.mark(seed));
     let dropped = || Error::Partial(format!("table {name:?} was created, and has been dropped since"));
-    assemble(&named(&tables, head.ok_or_else(dropped)?.name())?)
+    let whole = named(&tables, head.ok_or_else(dropped)?.name())?;
+    make_ready(client, whole.head).map_err(|error| match error {
+        Error::NoSuchTable(_) => dropped(),
+        Error::GroupChanged { .. } => error.into_partial(),
+        _ => Error::Partial(format!("table {name:?} was created, but could not be opened yet")),
+    })?;
+    assemble(&whole)
+}
+
+fn is_ready(client: &mut Client, head: &Table) -> Result<bool> {
+    Ok(client.read(head, &[0])?.get(0, head.field::<u8>("ready")?) == 1)
+}
+
+/// No call of this release shows whether that has happened.
+fn make_ready(client: &mut Client, head: &Table) -> Result<()> {
+    let (ready, mut update) = (head.field::<u8>("ready")?, Update::new());
+    update.require(0, ready, Comparison::Equal, 0).set(0, ready, 1);
+    client.update(update).map(drop).map_err(Error::harmless)
 }
 
 fn named<'a>(tables: &'a [Table], name: &str) -> Result<Makeup<'a, Table>> {
@@ -125,7 +143,15 @@ fn unless_unfinished(client: &mut Client, whole: &Makeup<Table>) -> Result<Optio
     if whole.is_damaged_copy() {
         return Err(Error::Invalid(whole.damage()));
     }
-    if whole.is_marked() || client.read(whole.head, &[0])?.get(0, whole.head.field::<u8>("ready")?) == 1 {
+    if whole.is_marked() {
+        match is_ready(client, whole.head) {
+            Ok(false) => make_ready(client, whole.head)?,
+            Ok(true) | Err(Error::Lost { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        return assemble(whole).map(Some);
+    }
+    if is_ready(client, whole.head)? {
         return assemble(whole).map(Some);
     }
     let Some(keys) = whole.get(Piece::Keys) else { return Ok(None) };

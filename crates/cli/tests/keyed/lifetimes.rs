@@ -58,6 +58,21 @@ fn a_table_of_format_1_opens_whole() {
     assert_invalid(KeyedTable::open(client, "newer"), "is of format 2, and this release reads 1");
 }
 
+/// To acc21263, a head that is not ready is no table.
+#[test]
+fn a_head_is_ready_before_anybody_can_insert_a_key() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    numbers(client, "table");
+    let head = client.open_table("table").unwrap();
+    let ready = head.field::<u8>("ready").unwrap();
+    assert_eq!(client.read(&head, &[0]).unwrap().get(0, ready), 1);
+    // So a creator leaves it that has died after its first step.
+    assert_eq!(client.update(Update::new().set(0, ready, 0).clone()).unwrap(), farline::Outcome::Committed);
+    KeyedTable::open(client, "table").unwrap();
+    assert_eq!(client.read(&head, &[0]).unwrap().get(0, ready), 1);
+}
+
 #[test]
 fn a_creation_or_a_drop_that_was_cut_short_leaves_nothing_in_the_way() {
     let cluster = common::cluster(Disorder::Mild);
