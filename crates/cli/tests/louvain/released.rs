@@ -67,6 +67,27 @@ fn a_run_whose_literal_names_were_merged_under_earlier_rules_is_not_resumed() {
 }
 
 #[test]
+fn a_run_whose_names_an_earlier_release_has_respelt_loads_no_keys() {
+    let (scene, kept) =
+        (Scene::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/louvain/format-2/respelt"));
+    common::succeed(scene.command(&restoring(Path::new(kept))).arg(Path::new(kept).join("disk")));
+    std::os::unix::fs::symlink(kept, scene.sandbox.path("respelt")).unwrap();
+    succeed(scene.start("table create accounts --key bytes8 label:i64"));
+    let keys = || succeed(scene.start("export accounts -")).lines().count() - 1;
+    let resume = |graph| {
+        scene.start(&format!(
+            "louvain respelt/{graph} --run {graph} --workers 1 --out out --into accounts.label"
+        ))
+    };
+    fail(resume("decimal"), "vertices such as 2.0");
+    assert_eq!(keys(), 0);
+    let end = resume("plain").wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&end.stderr);
+    assert!(end.status.success() && said.contains("going on with"), "{said}");
+    assert_eq!(keys(), scene.read("out").lines().count());
+}
+
+#[test]
 fn a_run_that_took_its_names_literally_is_resumed_only_so() {
     let scene = Scene::new();
     scene.write("graph", &format!("{}ann nan\n", super::NAMED));

@@ -71,8 +71,8 @@ pub struct State {
     pub has_literal_names: bool,
     /// The result that the run starts from.
     pub earlier: Option<Earlier>,
-    /// Whether some name is kept otherwise than the files spell it, as `2` is for `2.0`.
-    pub is_respelt: bool,
+    /// Whether some name is kept otherwise than the files spell it, as `2` is for `2.0`. Format 2 does not say.
+    pub is_respelt: Option<bool>,
     /// Whether vertices leave their earlier communities for any gain.
     pub is_toll_lifted: bool,
 }

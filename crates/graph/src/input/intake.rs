@@ -55,15 +55,16 @@ pub fn take_in(
     state: &mut State,
 ) -> Result<(Graph, Edges, Vec<String>)> {
     let Taken { graph, edges, first_named, names, notes, is_respelt, .. } = take(crew, parts, rounds, 0)?;
-    state.is_respelt = is_respelt;
+    state.is_respelt = Some(is_respelt);
     kept::keep(crew, graph, first_named, &names)?;
     Ok((graph, edges, notes))
 }
 
-/// Reads the files again, and returns whether they have the graph that the run has stored.
-pub fn is_stored(crew: &mut Crew, parts: usize, rounds: &[Option<Task>], state: &State) -> Result<bool> {
-    let Taken { graph, edges, first_named, names, are_scaled, .. } =
+/// Reads the files again, and returns whether they have the graph that the run has stored. It too notes any respelling.
+pub fn is_stored(crew: &mut Crew, parts: usize, rounds: &[Option<Task>], state: &mut State) -> Result<bool> {
+    let Taken { graph, edges, first_named, names, are_scaled, is_respelt, .. } =
         take(crew, parts, rounds, state.graph.vertices)?;
+    state.is_respelt = Some(is_respelt);
     let (read, stored) =
         (Imprint::of_edges(crew, edges, first_named, &names)?, Imprint::of_stored(crew, state)?);
     Ok(graph.edges == state.graph.edges && read.matches(stored, graph, are_scaled))

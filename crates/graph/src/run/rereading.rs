@@ -21,12 +21,17 @@ pub fn confirm(crew: &mut Crew, order: &Order, run: &Run, state: &mut State) -> 
         let have_all = crew.reduce(order.has_literal_names, |one, other| one && other)?;
         ensure!(have_all, refusal("was begun with --literal-names"));
     }
+    let lacks_spelling =
+        state.is_respelt.is_none() && crew.reduce(order.keeps_spelling, |one, other| one || other)?;
     if state.rules == RULES {
         let has_any = crew.reduce(order.has_literal_names, |one, other| one || other)?;
         ensure!(state.has_literal_names || !has_any, refusal("was begun without --literal-names"));
-        return Ok(None);
+        if !lacks_spelling {
+            return Ok(None);
+        }
     }
     let Some(rounds) = gathering::share_out_again(crew, order, run)? else {
+        ensure!(!lacks_spelling, refusal("was begun by another release, so --into needs all its parts here"));
         return Ok(Some(
             "warning: another release has read this graph, and its reading cannot be checked while a part is away".into(),
         ));
