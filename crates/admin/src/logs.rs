@@ -6,19 +6,11 @@ use farline::rpc::Rpc;
 use farline::{Client, Error};
 use farline_protocol::model::durability::Durability;
 use farline_protocol::timing::{DISK_LAG_MAX, POLL_INTERVAL};
-use farline_protocol::wire::message::{MENDING, Request, Response};
-
-/// What the sequencer says of the logs, if it answers and there are any.
-pub(crate) fn durability(client: &mut Client) -> Option<Durability> {
-    let map = &client.description().map;
-    let sequencer = [(map.members[map.sequencer().index()].address, Request::Report)];
-    let Ok(Response::Reported(report)) = client.ask_each(sequencer).remove(0) else { return None };
-    report.durability.map(|it| *it)
-}
+use farline_protocol::wire::message::MENDING;
 
 /// Whether the logs may have any state of the cluster, from this history or an earlier one. Only the sequencer can rule that out.
 pub fn may_have_saved(client: &mut Client) -> bool {
-    client.description().map.keeps_logs() && durability(client).is_none_or(|it| it.has_saved)
+    client.description().map.keeps_logs() && client.durability().is_none_or(|it| it.has_saved)
 }
 
 /// P21: whether the sequencer says that the cluster has come back, and takes no changes yet.
@@ -39,7 +31,7 @@ pub(crate) fn await_mending(client: &mut Client) {
 /// It then returns what the logs are waiting for. So it returns nothing if they have all, or there are none.
 pub fn sync(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Option<String> {
     let holdup = |client: &mut Client| {
-        let Durability { holdup, troubled_disks, .. } = durability(client)?;
+        let Durability { holdup, troubled_disks, .. } = client.durability()?;
         let disks = troubled_disks.iter().map(|disk| format!("; {disk}"));
         holdup.filter(|_| !troubled_disks.is_empty()).map(|it| it + &String::from_iter(disks))
     };
@@ -51,7 +43,7 @@ pub fn sync(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Option<St
         client.set_timeout(timeout);
         match synced {
             Ok(()) => None,
-            Err(Error::Invalid(_)) if durability(client).is_none() => None,
+            Err(Error::Invalid(_)) if client.durability().is_none() => None,
             Err(Error::TimedOut(reason)) => Some(reason),
             Err(other) => Some(other.to_string()),
         }

@@ -157,7 +157,7 @@ fn can_use_log(client: &mut Client) -> Result<bool> {
         return Ok(false);
     }
     // Without a receipt there is no log, and a survey would only wait for the silent members.
-    Ok(logs::durability(client).is_some_and(|it| it.holdup.is_none())
+    Ok(client.durability().is_some_and(|it| it.holdup.is_none())
         && !resume::is_due(client)?
         && status::survey(client)?.nodes.iter().all(|node| node.answering))
 }

@@ -1,7 +1,9 @@
 //! A run that replaces the result that it has started from outlasts a power cut at that moment, and one just after its end.
 
+use std::path::Path;
 use std::sync::OnceLock;
 
+use farline_admin::local::{LocalCluster, Plan, Site};
 use farline_graph::Report;
 use rustix::process::Signal;
 
@@ -36,6 +38,21 @@ fn the_daily_command_works_after_a_cut_as_it_replaces_its_file_and_as_it_ends() 
     assert_eq!(communities(&scene.read("out"))["ann"], "5");
     machines.start();
     assert_eq!(scene.tables(), [""; 0]);
+}
+
+#[test]
+fn the_daily_command_does_not_wait_for_a_node_that_keeps_no_log() {
+    let plan = Plan { nodes: 3, ..Plan::default() };
+    let mut cluster = LocalCluster::without_nodes(Path::new(common::FARLINE), plan).unwrap();
+    for redo in [None, None, Some("off".into())] {
+        cluster.add_node_at(Site { redo, ..Site::default() }).unwrap();
+    }
+    cluster.wait_until_serving().unwrap();
+    let scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
+    scene.write("graph", super::NAMED);
+    scene.write("out", "ann 5\nbob 5\ncat 5\n");
+    succeed(scene.start(DAILY));
+    assert_eq!(scene.read("out").lines().count(), 6);
 }
 
 #[test]

@@ -9,7 +9,6 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
-use farline::Client;
 use farline_workers::Parent;
 use farline_workers::output::{self, Destination, Draft};
 
@@ -76,7 +75,7 @@ pub fn write(
     if let Some(draft) = draft {
         if all.iter().any(|it| it.2) {
             // The worker would take that error for another outage, and wait as long again.
-            insist(parent, || await_disks(crew.client)).map_err(|error| {
+            insist(parent, || crew.client.sync_if_logged()).map_err(|error| {
                 anyhow!("--from is not replaced before the cluster's disks have the run: {error}")
             })?;
         }
@@ -85,14 +84,6 @@ pub fn write(
         replaced.or_else(|error| parent.send(&Report::NotReplaced).and(Err(error))).context(CANNOT_WRITE)?;
     }
     Ok(written.into_iter().map(|(file, _)| file).collect())
-}
-
-/// A cluster that keeps no redo log has nothing to wait for.
-pub fn await_disks(client: &mut Client) -> farline::Result<()> {
-    match client.sync() {
-        Err(farline::Error::Invalid(_)) => Ok(()),
-        other => other,
-    }
 }
 
 /// Puts a draft in the place of the result at `path`, with a note of the `first_free` number if it needs one.

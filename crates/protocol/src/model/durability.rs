@@ -41,6 +41,11 @@ pub struct TroubledDisk {
     pub reason: String,
 }
 
+impl TroubledDisk {
+    /// The one reason that does not pass while its node runs.
+    pub const KEEPS_NO_LOG: &str = "its node keeps no redo log";
+}
+
 impl fmt::Display for TroubledDisk {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "the disk of {} on {}: {}", self.address, self.machine, self.reason)

@@ -32,7 +32,7 @@ impl<'a> Survey<'a> {
         }
         let reason = |member: MemberIndex, node: &'a Observed| {
             if node.status.as_ref().is_some_and(|it| it.synced.is_none()) {
-                return Some("its node keeps no redo log".into());
+                return Some(TroubledDisk::KEEPS_NO_LOG.into());
             }
             let synced = self.synced(node).cloned().unwrap_or_default();
             let lacks = |shard| {
