@@ -100,7 +100,24 @@ fn an_update_that_was_in_flight_stays_unknown() {
     client.set_timeout(PATIENCE);
     let answer = client.outcome(in_flight.unwrap());
     assert!(matches!(answer, Err(Error::Unknown { update: None, .. })), "{answer:?}");
+    // A loop that asks again after `Unknown` must end, and not with an error after which it would send the update again.
+    for _ in 0..2 {
+        let again = client.outcome(in_flight.unwrap());
+        assert!(matches!(&again, Err(Error::Invalid(it)) if it.contains("may or may not have")), "{again:?}");
+    }
     has_lost(client.read(&table, &[0]));
+}
+
+#[test]
+#[ignore = "a known issue: the cluster remembers only restores of all its tables"]
+fn the_forced_restore_of_one_table_counts_as_a_loss() {
+    let mut lab = Lab::start(true);
+    let (mut client, table) = lab.client();
+    let going_back = lab.checkpoint();
+    assert_eq!(client.update(job(&table, 0)).unwrap(), Outcome::Committed);
+    lab.run(&format!("{going_back} --table t"));
+    lab.stop_and_start();
+    assert!(has_lost(client.read(&table, &[0])), "the client is told that nothing is lost");
 }
 
 #[test]

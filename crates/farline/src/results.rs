@@ -71,6 +71,8 @@ pub(crate) struct Results {
     pub late: BTreeMap<UpdateId, Option<Outcome>>,
     /// For those of them that stand for a call of many steps.
     pub rests_of_calls: BTreeMap<UpdateId, RestOfCall>,
+    /// Those whose outcome nobody can tell any more, as their caller has been told.
+    pub unknowable: BTreeSet<UpdateId>,
     /// Whether another thread has taken or filed something for which a poll may be waiting.
     pub has_news: bool,
     /// Every table that this client has heard of, dropped ones too, so that errors can name them.

@@ -27,7 +27,7 @@ impl Client {
     /// For a call of many steps, such as a load, it speaks of the whole, and fails with [`Error::Partial`] if only a
     /// part has happened. After any answer but `Unknown`, no more of the call happens.
     /// Once the cluster has [gone back](Error::WentBack), nobody can say any more, and that `Unknown` names no update.
-    /// Another client's id is [invalid](Error::Invalid), which says nothing of its update.
+    /// From then on the id is [invalid](Error::Invalid), as another client's is, which says nothing of its update.
     pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
         if !self.has_given(update) {
             return Err(Error::Invalid(
@@ -42,8 +42,7 @@ impl Client {
                 return self.until(deadline).interpret(update, outcome);
             }
             if self.connection.driver().engine.went_back().is_some() {
-                let reason = format!("{WENT_BACK}, so only the records can tell");
-                return Err(Error::Unknown { reason, update: None });
+                return Err(self.connection.driver().results.give_up(update));
             }
             let left = self.connection.time_until(deadline);
             if left.is_zero() || self.connection.is_interrupted() {
@@ -87,6 +86,17 @@ impl Results {
     fn is_decided(&self, id: UpdateId) -> bool {
         let further = self.rests_of_calls.get(&id).into_iter().flat_map(|rest| &rest.undecided);
         further.chain([&id]).all(|step| self.late.contains_key(step))
+    }
+
+    /// Callers ask again after `Unknown`, so that is said only once.
+    fn give_up(&mut self, id: UpdateId) -> Error {
+        let reason = format!("{WENT_BACK}, so only the records can tell");
+        match self.unknowable.insert(id) {
+            true => Error::Unknown { reason, update: None },
+            false => Error::Invalid(format!(
+                "it is no use to ask again about that update, which may or may not have happened: {reason}"
+            )),
+        }
     }
 
     /// `None` while any step of the call is undecided.
