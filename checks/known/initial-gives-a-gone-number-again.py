@@ -1,4 +1,4 @@
-"""Bug 511: with `initial=`, the highest community merges into another, and a day later strangers get its number."""
+"""Bug 511: with `initial=`, the highest community merges, and a day later strangers get its number."""
 
 import itertools
 

@@ -42,10 +42,10 @@ fn the_daily_command_works_after_a_cut_as_it_replaces_its_file_and_as_it_ends() 
 
 #[test]
 fn the_daily_command_does_not_wait_for_a_node_that_keeps_no_log() {
-    let plan = Plan { nodes: 3, ..Plan::default() };
+    let plan = Plan { nodes: 5, ..Plan::default() };
     let mut cluster = LocalCluster::without_nodes(Path::new(common::FARLINE), plan).unwrap();
-    for redo in [None, None, Some("off".into())] {
-        cluster.add_node_at(Site { redo, ..Site::default() }).unwrap();
+    for redo in ["on", "on", "on", "on", "off"] {
+        cluster.add_node_at(Site { redo: Some(redo.into()), ..Site::default() }).unwrap();
     }
     cluster.wait_until_serving().unwrap();
     let scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
