@@ -775,6 +775,13 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 502: `outcome` waited for an update that the client never had](bugs/bug-502-outcome-of-a-strange-id.md)
 - [Bug 503: an old member of etcd hid a restore, and two sides served](bugs/bug-503-old-member-withdraws-a-restore.md)
 - [Bug 504: `farline secret` gave up on an etcd that was just starting](bugs/bug-504-secret-does-not-wait-for-etcd.md)
+- [Bug 505: a change to a field of `update_each`'s result was lost](bugs/bug-505-field-of-outcomes-drops-a-change.md)
+- [Bug 506: a loop that asked `outcome` again never ended after a restart](bugs/bug-506-asking-outcome-again-spins.md)
+- [Bug 507: `WentBack` ignores the forced restore of one table](bugs/bug-507-went-back-ignores-one-tables-restore.md)
+- [Bug 508: acc21263 did not see a keyed table that this release had created](bugs/bug-508-new-keyed-head-is-not-ready.md)
+- [Bug 509: the daily command could not finish if one node kept no redo log](bugs/bug-509-daily-command-waits-for-a-node-without-a-log.md)
+- [Bug 510: a run that acc21263 had begun loaded respelt keys after the upgrade](bugs/bug-510-resumed-run-loads-respelt-keys.md)
+- [Bug 511: `initial=` gives a gone community's number to a new one](bugs/bug-511-initial-gives-a-gone-number-again.md)
 
 ## Older words
 
