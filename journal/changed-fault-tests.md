@@ -190,5 +190,5 @@ A reader who had written none of these read every change to an existing test, ri
 | Some tests are marked as ignored. | All of those are new, and each shows a known issue. No existing test has been marked so. |
 
 Two changes came later. The kept script 22500000256 stalls node 5 in place of node 1, which one of its crashes now happens to hit, so that the stall found no victim.
-A row of the unit test of withdrawn breaks forbids what it had required (bug 503).
+A row of the unit test of withdrawn breaks forbids what it had required (bug 503). Another reader found both as strict, and had one row added.
 The new rig `Machines` waits for a first `sync` once it has founded its cluster, since a power cut before the first receipt leaves no log, and failed one of its tests.

@@ -84,15 +84,18 @@ pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
 }
 
 /// Takes a checkpoint if the members lack a copy of the last one, as they do once a node has left. It counts as scheduled,
-/// so it replaces none that somebody has asked for.
+/// so it replaces none that somebody has asked for. `last_before` is the one that the status named before the drain, since
+/// several drains at once may leave no trace of it.
 pub fn renew_checkpoint(
     client: &mut Client,
+    last_before: Option<&str>,
     mut observe: impl FnMut(Progress),
 ) -> Result<Option<Checkpoint>> {
     let is_due = |client: &mut Client| {
         client.tables()?;
         let listing = uncounted::list(client)?;
-        Ok::<_, Error>(listing.confirmed().first().is_some_and(|&last| listing.copies(last) < COPIES))
+        let last = listing.confirmed().first().copied().max(last_before.and_then(|it| it.parse().ok()));
+        Ok::<_, Error>(last.is_some_and(|last| listing.copies(last) < COPIES))
     };
     while is_due(client)? {
         let taken = schedule::holding(client, &mut observe, |client, observe| {

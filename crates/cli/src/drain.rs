@@ -31,7 +31,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     exit::explain_any_signal("if the drain has begun it goes on, which `farline status` shows")?;
     let mut client = arguments.cluster.connect()?;
     let address = arguments.node;
-    let lost_before = client.status()?.lost_records;
+    let before = client.status()?;
     client.drain(address)?;
     let bar = progress::bar("{pos}/{len} shards").with_message("draining");
     let (mut most_shards, mut last_busy) = (0, Instant::now());
@@ -52,7 +52,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 println!("leave its machine running until it has handed over its member of etcd");
             })?;
             let lost = client.status().map_err(Error::into_partial)?.lost_records;
-            if let Some((table, _)) = lost.iter().find(|&(table, count)| lost_before.get(table) < Some(count))
+            if let Some((table, _)) =
+                lost.iter().find(|&(table, count)| before.lost_records.get(table) < Some(count))
             {
                 bail!(Error::Partial(format!("a salvage has given up records of table {table:?} meanwhile")));
             }
@@ -62,7 +63,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     "a node was lost meanwhile: {short} shards have fewer than three complete replicas"
                 )));
             }
-            return renew_checkpoint(&mut client);
+            return renew_checkpoint(&mut client, before.checkpoint.last.as_deref());
         };
         // No map calls a drain off, so this one has joined since.
         if !node.draining {
@@ -89,13 +90,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
 }
 
-fn renew_checkpoint(client: &mut Client) -> Result<()> {
+fn renew_checkpoint(client: &mut Client, last_before: Option<&str>) -> Result<()> {
     let started = Instant::now();
-    let renewed = farline_admin::renew_checkpoint(client, progress::observer()).map_err(|error| {
-        Error::Partial(format!(
-            "keep its --data until you have taken a checkpoint, since none could be taken: {error}"
-        ))
-    })?;
+    let renewed =
+        farline_admin::renew_checkpoint(client, last_before, progress::observer()).map_err(|error| {
+            Error::Partial(format!(
+                "keep its --data until you have taken a checkpoint, since none could be taken: {error}"
+            ))
+        })?;
     renewed.inspect(|it| checkpoint::print(it, started));
     println!(
         "its copies of earlier checkpoints have not moved, so keep its --data if you may want one of those"

@@ -214,6 +214,7 @@ mod tests {
             ("111? -21? -21? 121? 121?", &[Found, None, Withdrawn, None][..]),
             ("111? -21 121?", &[None]),
             ("11111? -2211? 12211?", &[Found, Withdrawn]),
+            ("111? --2? 112?", &[Found, Withdrawn]),
             // Parts that have joined since, or too few that have run on, may be of two stores.
             ("111? ---11? 1--11?", &[Found, None]),
             ("11111? ----2? 11--2?", &[Found, None]),

@@ -1,10 +1,11 @@
 //! Neither a repair nor drains leave a cluster without the checkpoints that it counts on.
 
+use farline_admin::local::{LocalCluster, Plan};
 use farline_protocol::map::Opened;
 
 use crate::advice::run;
 use crate::awaiting::amend_the_store;
-use crate::common::{json, wait_until};
+use crate::common::{FARLINE, json, wait_until};
 use crate::lab::Lab;
 use crate::marks::kill_all;
 use crate::trailing::member;
@@ -58,4 +59,18 @@ fn the_last_checkpoint_can_be_restored_after_all_holders_of_a_shard_were_drained
     run(&lab, &[&format!("restore --force --checkpoint {last}")]);
     assert!(lab.contents() == contents);
     assert!(staying.into_iter().all(|node| lab.folders(node).contains(&asked_for)));
+}
+
+#[test]
+fn drains_at_once_of_all_who_have_the_last_checkpoint_leave_a_new_one() {
+    let lab = Lab::new(3);
+    let first = lab.full_checkpoint();
+    let mut nodes = LocalCluster::attach(FARLINE.as_ref(), lab.name().as_ref(), Plan::default()).unwrap();
+    (0..3).for_each(|_| _ = nodes.add_node().unwrap());
+    wait_until("they have joined", || lab.map().members.len() == 6);
+    let drains = [0, 1, 2].map(|node| format!("drain {}", member(&lab, node).address));
+    for mut drain in drains.map(|it| lab.farline(&it).spawn().unwrap()) {
+        assert!(drain.wait().unwrap().success());
+    }
+    assert!((3..6).all(|node| lab.folders(node).iter().any(|it| *it > first)));
 }
