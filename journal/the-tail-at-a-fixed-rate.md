@@ -9,3 +9,8 @@ and it has no threads. So only 64 real machines, with their hosts' own noise, ca
 2. What does a commit gain when the sequencer's machine makes no visits?
 3. What do asking for a contested lock's words in turn, writing less often to slow machines, and earlier copies each gain by themselves?
 4. What is waited for at twice the window, and in large calls?
+
+The first race left these, which again need real slow machines.
+
+5. Do slow members lag because their posts are withheld, and is that what stops everybody?
+6. What happens on a slow machine around a rebuild (bug 462), and how soon does service return after a rack?
