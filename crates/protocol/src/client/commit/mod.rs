@@ -33,6 +33,7 @@ mod queues;
 mod releases;
 mod request;
 mod reservations;
+mod rivals;
 mod scope;
 mod session;
 mod stale;
@@ -282,8 +283,8 @@ impl Writer {
         if !self.hidden_pauses.is_in_doubt() {
             self.advance_updates(shared, sender, lateness);
         }
-        if self.are_thirds_due(shared.now) {
-            self.locking.waves.send_thirds(shared, sender, &mut self.locking.holds);
+        if self.are_further_words_due(shared.now) {
+            self.locking.waves.send_further(shared, sender, &mut self.locking.holds);
         }
         self.locking.tidy_up(shared, sender, &self.stale, &mut self.queues.hot);
         if view.has_closed_shards && !self.queues.parked.is_empty() && shared.trouble != SHARDS_ARE_CLOSED {

@@ -160,7 +160,8 @@ impl Casting {
             .partition_point(|it| of(it) < ordinary)
             .max(ranked.len() - ranked.len() / MEMBERS_PER_UNSTEADY);
         let (of_witnesses, shard, sequencer) = best_witnesses(view, chosen, &lateness, ordinary)?;
-        let (cost, present) = (of_witnesses + of(&ranked[steady - 1]), present_cost(map, &lateness));
+        let cost = of_witnesses + cost_of_primaries(map, of(&ranked[steady - 1]));
+        let present = present_cost(map, &lateness);
         (map.takes_updates() && present > 2 * cost.max(self.first_cost) + MARGIN).then(|| Cast {
             witnesses: (shard, id(&sequencer)),
             unsteady: ranked[steady..]
@@ -213,9 +214,13 @@ fn cost_of_witnesses(
     witnesses.iter().map(|&it| lateness[it.index()] * passes(it)).sum()
 }
 
-/// A batch's locks wait for the latest of the primaries.
+/// A batch's locks wait for the `latest` of the primaries, unless they can go round it (E10).
+fn cost_of_primaries(map: &Map, latest: Duration) -> Duration {
+    if map.may_lag() { Duration::ZERO } else { latest }
+}
+
 fn present_cost(map: &Map, lateness: &[Duration]) -> Duration {
     let primaries = map.active().filter(|it| map.standings[it.index()].lateness_ms == 0);
     cost_of_witnesses(map, map.witnesses(), map.sequencer(), lateness)
-        + primaries.map(|it| lateness[it.index()]).max().unwrap_or_default()
+        + cost_of_primaries(map, primaries.map(|it| lateness[it.index()]).max().unwrap_or_default())
 }

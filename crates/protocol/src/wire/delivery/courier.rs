@@ -3,13 +3,16 @@
 use crate::Time;
 use crate::map::{Map, PARTNERS, Teams};
 use crate::model::ids::{MemberIndex, WriterId};
+use crate::wire::layout::FURTHER_PLACES;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A member that owes so many answers is sent nothing that can be done without. One that is merely slow stays below that,
-/// and need not fetch anything.
+/// A partner that owes so many answers is sent no copies, since the others will do.
 const OWED_MAX: usize = 8;
+/// A member is sent its own posts until it owes this many. It needs them all, and the slower it is, the longer it would take
+/// to fetch them: it would fall further behind with each try (journal/the-tail-at-a-fixed-rate.md).
+const POSTS_OWED_MAX: usize = FURTHER_PLACES;
 
 /// A machine that has been late is likely to be so again within this time.
 const LATENESS_MEMORY: Duration = Duration::from_millis(400);
@@ -95,7 +98,17 @@ impl Courier {
         self.owed.keys().copied().chain(others.take((self.late_max / 2).saturating_sub(self.owed.len())))
     }
 
-    pub(super) fn is_swamped(&self, member: MemberIndex) -> bool {
-        self.owed.get(&member).is_some_and(|owed| owed.len() >= OWED_MAX)
+    /// Whether it is to be sent no copies for others.
+    pub(super) fn is_swamped(&self, partner: MemberIndex) -> bool {
+        self.owed_by(partner) >= OWED_MAX
+    }
+
+    /// Whether it is to be sent no post that can be backed.
+    pub(super) fn is_out_of_reach(&self, member: MemberIndex) -> bool {
+        self.owed_by(member) >= POSTS_OWED_MAX
+    }
+
+    fn owed_by(&self, member: MemberIndex) -> usize {
+        self.owed.get(&member).map_or(0, SmallVec::len)
     }
 }

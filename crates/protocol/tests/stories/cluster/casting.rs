@@ -70,6 +70,19 @@ fn a_sequencer_that_is_late_from_its_own_load_stays() {
     }
 }
 
+/// Locks go round a late primary, and a change of map would stop everybody.
+#[test]
+fn where_members_are_gone_round_only_the_sequencers_lateness_is_worth_a_map() {
+    let mut rig = Rig::going_round(MACHINES, Settings::default());
+    let mut unsteady = others(&rig)[..2].to_vec();
+    unsteady.iter().for_each(|&node| rig.host(node).lag_ms = 5 * LAG_MS);
+    rig.run(20_000);
+    assert_eq!(rig.maps.len(), 1);
+    unsteady.push(rig.witnesses()[0]);
+    run(&mut rig, 8000, &unsteady, 0);
+    assert!(rig.witnesses()[0] != unsteady[2] && rig.maps.len() == 2);
+}
+
 #[test]
 fn a_short_spell_moves_no_role() {
     let mut rig = Rig::with_many_shards(MACHINES);

@@ -152,19 +152,29 @@ fn a_post_that_is_only_late_is_applied_once() {
 }
 
 #[test]
-fn a_member_that_stands_still_is_sent_few_posts_and_catches_up_with_few_questions() {
+fn a_member_that_stands_still_is_sent_its_posts_and_catches_up_without_a_question() {
     let (mut rig, table, late) = start();
     rig.freeze(late);
     (0..25).for_each(|_| add_promptly(&mut rig, table));
-    assert_eq!(rig.wire.iter().filter(|message| is_post_to(message, late)).count(), 8);
     rig.thaw(late);
     rig.run_until(100, |rig| count_on(rig, late, table) == Some(26));
-    let questions = questions_so_far(&rig);
-    assert!((1..=3).contains(&questions), "{questions}");
+    assert_eq!(questions_so_far(&rig), 0);
     rig.run(400);
     rig.hold(is_copy);
     (0..3).for_each(|_| add_promptly(&mut rig, table));
     assert!(!rig.is_holding() && rig.maps.len() == 1, "it is still taken for late");
+}
+
+#[test]
+fn a_member_that_stands_still_and_gets_no_post_catches_up_with_few_questions() {
+    let (mut rig, table, late) = start();
+    rig.freeze(late);
+    rig.hold(move |it| is_post_to(it, late));
+    (0..25).for_each(|_| add_promptly(&mut rig, table));
+    rig.thaw(late);
+    rig.run_until(100, |rig| count_on(rig, late, table) == Some(26));
+    let questions = questions_so_far(&rig);
+    assert!((1..=3).contains(&questions), "{questions}");
 }
 
 #[test]
@@ -188,17 +198,18 @@ fn a_member_that_has_been_late_costs_the_next_batch_no_further_trip() {
 }
 
 #[test]
-fn a_post_that_was_withheld_is_sent_if_the_batch_cannot_be_backed() {
+fn posts_that_pile_up_are_withheld_unless_the_batch_cannot_be_backed() {
     let (mut rig, table, late) = start();
-    rig.freeze(late);
-    (0..10).for_each(|_| add_promptly(&mut rig, table));
-    rig.hold(is_copy);
+    rig.hold(move |it| is_post_to(it, late));
+    (0..100).for_each(|_| add_promptly(&mut rig, table));
+    assert_eq!(rig.wire.iter().filter(|message| is_post_to(message, late)).count(), 96);
+    rig.hold(move |it| is_post_to(it, late) || is_copy(it));
     rig.begin_adding(table, 0..RECORDS);
     rig.run(50);
     assert!(!rig.client.has_done());
-    rig.thaw(late);
+    rig.hold(is_copy);
     rig.await_commit();
-    rig.run_until(100, |rig| count_on(rig, late, table) == Some(12));
+    rig.run_until(100, |rig| count_on(rig, late, table) == Some(102));
     assert_eq!(rig.maps.len(), 1);
 }
 

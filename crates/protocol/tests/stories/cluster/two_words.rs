@@ -166,6 +166,76 @@ fn a_stale_update_that_meets_a_rival_is_refused_without_its_third_word() {
     assert_eq!(record.words()[1], Lock::FREE);
 }
 
+/// Has the first client meet the neighbour at the record, and both commit.
+fn meet_a_rival(record: &mut Record) {
+    let sequencer = record.story.rig.witnesses()[0];
+    record.story.rig.hold(move |it| (it.from, it.to) == (rig::NEIGHBOUR, sequencer));
+    record.submit(Rig::neighbour, ADD, 1);
+    record.story.rig.run(PROMPT_MS);
+    record.submit(first, ADD, 1);
+    record.story.rig.run_until(PROMPT_MS, |rig| rig.client.counters().lock_conflicts > 0);
+    record.story.rig.release();
+    for client in [first, Rig::neighbour] {
+        assert_eq!(record.outcome_within(client, 500), Some(Outcome::Committed));
+    }
+    record.story.rig.run(200);
+}
+
+/// The replicas that the first client asks for an update's words before any has answered.
+fn asked_at_once(record: &mut Record) -> Vec<u16> {
+    record.story.rig.hold(|it| it.is_swap());
+    record.submit(first, ADD, 1);
+    record.story.rig.run(2);
+    let asked = record.story.rig.wire.iter().filter(|it| it.is_swap()).map(|it| it.to).collect();
+    record.story.rig.release();
+    assert_eq!(record.outcome_within(first, 2 * PROMPT_MS), Some(Outcome::Committed));
+    asked
+}
+
+#[test]
+fn a_writer_that_has_met_a_rival_asks_for_one_word_at_a_time_for_some_seconds() {
+    let mut record = Record::new();
+    meet_a_rival(&mut record);
+    assert_eq!(asked_at_once(&mut record), record.replicas[..1]);
+    record.story.rig.run(4000);
+    assert_eq!(asked_at_once(&mut record).len(), 2);
+}
+
+/// With the second word it would keep the record from the neighbour, until the third replica had answered.
+#[test]
+fn a_writer_that_finds_the_first_word_taken_leaves_the_second_to_its_rival() {
+    let mut record = Record::new();
+    meet_a_rival(&mut record);
+    let [one, _, last] = record.replicas[..] else { panic!("it has three replicas") };
+    let is_slow = move |it: &Message| it.to == last || (it.from == rig::NEIGHBOUR && it.to != one);
+    record.story.rig.hold(move |it| it.is_swap() && is_slow(it));
+    record.submit(Rig::neighbour, ADD, 1);
+    record.story.rig.run(3);
+    let conflicts = record.story.rig.client.counters().lock_conflicts;
+    record.submit(first, ADD, 1);
+    while record.story.rig.client.counters().lock_conflicts == conflicts {
+        record.story.rig.run(1);
+        assert_eq!(record.words()[1], Lock::FREE);
+    }
+    record.story.rig.release();
+    for client in [first, Rig::neighbour] {
+        assert_eq!(record.outcome_within(client, 500), Some(Outcome::Committed));
+    }
+}
+
+#[test]
+fn a_writer_that_takes_turns_goes_round_a_first_replica_that_has_stopped_or_lags() {
+    let faults: [fn(&mut Story, u16); 2] = [|it, node| it.rig.freeze(node), |it, node| it.let_lag(&[node])];
+    for fault in faults {
+        let mut record = Record::new();
+        meet_a_rival(&mut record);
+        let forwarded = record.story.rig.client.counters().forwarded;
+        fault(&mut record.story, record.replicas[0]);
+        (0..10).for_each(|_| record.promptly(ADD, 1));
+        assert_eq!(record.story.rig.client.counters().forwarded, forwarded);
+    }
+}
+
 fn two_writers_that_have_a_word_each_do_not_both_commit() {
     let mut record = Record::new();
     let own = [(rig::CLIENT, record.replicas[0]), (rig::NEIGHBOUR, record.replicas[1])];

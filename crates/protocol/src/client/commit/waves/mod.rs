@@ -47,6 +47,8 @@ pub struct Waves {
     /// How long all but the stragglers of a wave take.
     usual_trip: Usual,
     lockers: Lockers,
+    /// Where members may lag, the cut that the last wave to be timed has found closed.
+    closed: CutNumber,
 }
 
 impl Waves {
@@ -94,6 +96,7 @@ impl Waves {
         wave.lock = Lock::held_by(sender.session.incarnation, wave.number);
         let may_lag = view.lagging_max > 0 && Rule::D4.holds();
         wave.lagging = may_lag.then(|| (view.map().sequencer(), ClosedBound::new(view.lagging_max)));
+        wave.closed_before = self.closed.max(shared.seen);
         if view.lagging_max > 0 {
             self.lockers.weigh(view);
         }
@@ -142,8 +145,13 @@ impl Waves {
         for wave in &mut self.under_way {
             if lagging_max > 0 {
                 // As many may be late as may lag. If more are, it is the writer or the whole cluster that is slow.
-                let may_be_late = lagging_max.max(wave.requests() / COPIES).min(wave.requests() - 1);
-                if wave.patience.is_none() && wave.awaited() <= may_be_late {
+                let may_be_late = lagging_max.max(wave.requests() / COPIES);
+                // A hold that takes turns has one request, which may have no other to be measured by.
+                let has_waited_alone = wave.takes_turns
+                    && wave.patience.is_none()
+                    && shared.is_due(wave.sent + USUAL_TRIPS_AWAITED * self.usual_trip.get());
+                let can_tell = wave.awaited() < wave.requests() || has_waited_alone;
+                if wave.patience.is_none() && wave.awaited() <= may_be_late && can_tell {
                     let trip = self.usual_trip.get().max(now - wave.sent);
                     wave.patience = Some(trip + trip / LATE_RATIO + STRAGGLING_MARGIN);
                 }
@@ -154,6 +162,8 @@ impl Waves {
             let has_only_stragglers = wave.awaited() * STRAGGLERS_ONE_IN <= wave.requests();
             if has_only_stragglers && !std::mem::replace(&mut wave.is_timed, true) {
                 self.usual_trip.note(now - wave.sent);
+                let found = wave.lagging.as_ref().map(|(_, bound)| bound.get());
+                self.closed = found.filter(|&cut| cut < CutNumber::END).unwrap_or(self.closed);
                 if let Some(awaited) = self.awaited.as_mut().filter(|awaited| awaited.number == wave.number) {
                     awaited.late_at = awaited.late_at.min(now + STRAGGLING_MARGIN);
                 }
@@ -165,10 +175,10 @@ impl Waves {
         users
     }
 
-    /// Asks for the third words that are needed.
-    pub fn send_thirds(&mut self, shared: &mut Shared, sender: &mut Sender, holds: &mut Holds) {
+    /// Asks for the further words that are needed.
+    pub fn send_further(&mut self, shared: &mut Shared, sender: &mut Sender, holds: &mut Holds) {
         for wave in self.under_way.iter_mut().filter(|wave| wave.has_lacking()) {
-            wave.send_thirds(shared.now, sender, holds);
+            wave.send_further(shared.now, sender, holds);
             // In the next turn it may be over, or be given its patience.
             shared.wake = shared.now;
         }
@@ -177,6 +187,6 @@ impl Waves {
     /// The session has ended, so no response to these is of use.
     pub fn abandon(&mut self) {
         self.spare.append(&mut self.under_way);
-        (self.awaited, self.floors, self.lockers) = Default::default();
+        (self.awaited, self.floors, self.lockers, self.closed) = Default::default();
     }
 }
