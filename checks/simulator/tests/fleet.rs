@@ -37,9 +37,10 @@ const STARVED: MovesSetup =
     MovesSetup { starved: Some(2), bounded: true, go_round: true, stewards: true, ..SMALL };
 
 #[test]
-fn a_starved_machine_fetches_its_posts_and_each_is_on_three_partners() {
+fn a_starved_machines_posts_are_each_on_three_partners_and_it_need_fetch_none() {
     let figures = STARVED.measure(0, Detail::Quiet).unwrap();
-    assert!(figures.counts.contains_key("logged: fetched posts from a partner"), "{figures}");
+    let has_logged = |what| figures.counts.contains_key(format!("logged: {what}").as_str());
+    assert!(has_logged("a batch is backed") && !has_logged("fetched posts from a partner"), "{figures}");
 }
 
 #[cfg(feature = "sabotage")]
