@@ -192,3 +192,11 @@ A reader who had written none of these read every change to an existing test, ri
 Two changes came later. The kept script 22500000256 stalls node 5 in place of node 1, which one of its crashes now happens to hit, so that the stall found no victim.
 A row of the unit test of withdrawn breaks forbids what it had required (bug 503). Another reader found both as strict, and had one row added.
 The new rig `Machines` waits for a first `sync` once it has founded its cluster, since a power cut before the first receipt leaves no log, and failed one of its tests.
+
+## Tests that depended on chance
+
+[The causes](flaky-tests.md#after-a-failure-in-ci) are told elsewhere. These changes have yet to be read by somebody who did not write them.
+
+| Change | Why its author finds it as strict |
+| --- | --- |
+| `updates_that_wait_in_the_combiner_when_their_writer_is_evicted_happen_once` has a new cluster for each scene, and a writer that moves only in calls. | It has the same faults, checks and limit. A scene in which the updates stay in the combiner now fails it, unless the map has changed or the holder's 0.8 s have passed. It used to be played again in silence. A new story has the same case without a clock, for a first drop and a later one. |

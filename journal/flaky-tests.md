@@ -52,3 +52,22 @@ A tester's patch mended three false alarms. It was checked by somebody who had n
 
 Such a run no longer has its workers go on until the end, as no run with a power cut does. It is rare, and none of the 350 seeds was one.
 Seeds 31000400306, 31000401641 and 31000402887 now pass. 31000401803 still failed, as it should while its bug is open.
+
+## After a failure in CI
+
+At `a657b990` CI failed in one test, on a machine that lost 5% of its time to its host. Here that is imitated by a busy loop on each core, at nice -20, in bursts of 10 to 300 ms.
+
+### The evicted writer's updates
+
+`hot_conditions::updates_that_wait_in_the_combiner_when_their_writer_is_evicted_happen_once` played its scene until a drop had evicted a writer whose updates were in the combiner. There were two causes, both in the test.
+
+| Build | First scenes that had the case | Later scenes on the same cluster |
+| --- | --- | --- |
+| `acc21263` | 4 of 4 | 35 of 36 |
+| `a657b990` | 152 of 154 | **0 of 36** |
+| With the new test | 300 of 300, and 150 of 150 with a quarter of the time stolen | It has none. |
+
+- **A scene could miss.** The client's own thread joins again for a program that is away, and sends the updates anew. It sometimes did so before the test had looked. The writer now has an observer, with which it moves only in calls.
+- **No later scene could succeed.** Since [the order by age](oldest-first.md), every drop but an epoch's first waits for the combiner's earlier work. The holder was evicted after 0.8 s, and the updates then went first, as they should. Each scene now has a new cluster.
+
+**Wrong guess.** The first miss was put down to a change of map. A check that a miss has such an excuse failed twice in 150 runs, and showed the race.

@@ -2,15 +2,18 @@
 
 use std::sync::mpsc::Sender;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Table, Type, Update};
+use farline::{Client, Comparison, Completion, Field, Options, Outcome, Schema, Table, Type, Update};
 use farline_admin::local::LocalCluster;
 use farline_protocol::model::limits::FORWARDED_MAX;
+use farline_protocol::timing;
 use farline_transport::Disorder;
 
 use crate::common::bank::Bank;
-use crate::common::{cluster, complete, connect, pausing_with_locks, wait_until};
+use crate::common::{
+    cluster, complete, connect, has_stepped_aside_since, map, pausing_with_locks, wait_until,
+};
 
 /// The load stops only when the wide updates are through, so a starved one times out.
 #[test]
@@ -150,25 +153,35 @@ fn updates_beyond_a_writers_share_of_the_combiner_wait_their_turn() {
     });
 }
 
-/// Dropping a table evicts every writer at once, so the holder's lock is not freed first.
+/// The first drop of an epoch evicts every writer at once, so the holder's lock is not freed first. A later one would wait
+/// for the updates, so each scene has a cluster of its own. Only a new map, or the holder's own eviction, can spoil one.
 #[test]
 fn updates_that_wait_in_the_combiner_when_their_writer_is_evicted_happen_once() {
     const COUNT: usize = 100;
-    let cluster = cluster(Disorder::Harsh);
-    let (mut client, mut dropper) = (connect(&cluster), connect(&cluster));
     wait_until("the combiner has dropped an evicted writer's updates", || {
+        let cluster = cluster(Disorder::Harsh);
+        // With an observer it moves only in calls, and so sends nothing again before the dropper has looked.
+        let options = Options { on_commit_step: Some(Box::new(|_| ())), ..Options::default() };
+        let (mut client, mut dropper) =
+            (Client::connect_with(cluster.name(), options).unwrap(), connect(&cluster));
         let spare = dropper.create_table("spare", &Schema::new().plain("value", Type::U8), 1).unwrap();
+        let (before, began) = (map(cluster.name()), Instant::now());
         let scene = Scene::new(&cluster, &mut client);
         let early = scene.queue_up(&mut client, COUNT, COUNT);
         // Its batches close in order, so after this the combiner has the others.
         assert_eq!(client.update(raise(scene.plain, &[COLD])).unwrap(), Outcome::Committed);
         dropper.drop_table(&spare).unwrap();
+        let took_too_long = began.elapsed() >= timing::PATIENCE;
         // This takes the holder's stale lock, and would be behind them had they stayed in the combiner.
         let mut behind = Update::new();
         behind.add(HELD, scene.plain, 0);
         assert_eq!(dropper.update(behind).unwrap(), Outcome::Committed);
         let abandoned = dropper.read(&scene.table, &[SHARED]).unwrap().get(0, scene.plain) == 0;
         scene.finish(&mut client, early, COUNT, 0);
+        assert!(
+            abandoned || took_too_long || has_stepped_aside_since(cluster.name(), &before),
+            "the combiner has kept an evicted writer's updates"
+        );
         abandoned
     });
 }

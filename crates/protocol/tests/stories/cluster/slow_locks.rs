@@ -5,11 +5,12 @@ use super::unseen_by_updates::is_the_combiners_cas;
 use super::writers::verbs;
 use super::*;
 use farline_protocol::Time;
-use farline_protocol::client::Token;
+use farline_protocol::client::{Done, Token};
 use farline_protocol::model::ids::Incarnation;
 use farline_protocol::model::slot::{LOCK_OFFSET, Lock};
 use farline_protocol::model::update::{Action, Span, Step};
 use farline_protocol::wire::layout;
+use farline_protocol::wire::message::Command;
 use farline_verbs::Region;
 
 /// Node 1 is the sequencer, and the primary of every record.
@@ -20,7 +21,9 @@ fn begin() -> (Rig, Shape) {
 }
 
 fn submit(rig: &mut Rig, table: Shape, id: u64, actions: &[Action]) {
-    let step = |&action| Step { place: table.place(id), operand: 0, span: Span::new(8, 8), action };
+    let operand = |action| u64::from(action == ADD);
+    let step =
+        |&action| Step { place: table.place(id), operand: operand(action), span: Span::new(8, 8), action };
     let steps = Vec::from_iter(actions.iter().map(step));
     rig.client.update(Token { serial: 0, tag: 0 }, rig.client_now()..Time::MAX, &steps);
 }
@@ -64,6 +67,43 @@ fn a_writer_is_evicted_for_keeping_a_lock_but_not_for_the_combiners_being_slow_t
         assert_eq!(rig.client.counters().late_writes_rejected > 0, is_kept);
         rig.release();
         rig.await_commit();
+    }
+}
+
+fn neighbour_reads(rig: &mut Rig, table: Shape, id: u64) -> u64 {
+    rig.neighbour().read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(id)], None);
+    rig.run_until(100, |rig| rig.neighbour().has_done());
+    let Some(Done::Read(_, Ok(read))) = rig.neighbour().next_done() else { panic!("the read has failed") };
+    read.words(0)[1]
+}
+
+/// The first drop of an epoch evicts the writer at once, and a later one when it has waited long enough for the update.
+#[test]
+fn an_update_that_waits_in_the_combiner_when_a_drop_evicts_its_writer_happens_once() {
+    let is_a_join = |it: &Message| {
+        matches!(
+            it.request(),
+            Some(Request::Command(Command::Join { .. }) | Request::CommandHolding(Command::Join { .. }, _))
+        )
+    };
+    for is_first in [true, false] {
+        let (mut rig, table) = begin();
+        let [earlier, spare] = [1, 1].map(|record_count| rig.create(record_count).table);
+        if !is_first {
+            rig.command(Command::Drop(earlier));
+        }
+        rig.hold(is_the_combiners_cas);
+        contend(&mut rig, table);
+        rig.hold(move |it| is_the_combiners_cas(it) || is_a_join(it));
+        let table_bytes = rig.activity(1).table_bytes;
+        rig.send_stray(1, Request::Command(Command::Drop(spare)));
+        rig.run_until(if is_first { 50 } else { 1600 }, |rig| rig.activity(1).table_bytes < table_bytes);
+        rig.hold(is_a_join);
+        rig.run(100);
+        assert_eq!(neighbour_reads(&mut rig, table, 1), 0, "the combiner has kept the update");
+        rig.release();
+        rig.await_commit();
+        assert_eq!(neighbour_reads(&mut rig, table, 1), 1);
     }
 }
 
