@@ -105,8 +105,12 @@ impl Machines {
     }
 
     fn await_output(&self, arguments: &str, expected: &str) {
-        let output = || self.farline(1, arguments).output().unwrap().stdout;
-        wait_until(expected, || String::from_utf8_lossy(&output()).contains(expected));
+        wait_until(expected, || {
+            let output = self.farline(1, arguments).output().unwrap();
+            let [printed, remarks] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+            eprintln!("{printed}{remarks}");
+            printed.contains(expected)
+        });
     }
 
     fn folder(&self, machine: &str) -> PathBuf {

@@ -261,16 +261,26 @@ impl Sandbox {
         command
     }
 
-    /// The living processes that descend from its commands.
+    /// The living processes that descend from its commands. Any other has let go of its locks and ports when this returns.
     pub fn processes(&self) -> Vec<u32> {
         let mark = [b"TMPDIR=", self.folder.path().as_os_str().as_bytes()].concat();
         let pids =
             fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-        pids.filter(|pid| {
+        let living = Vec::from_iter(pids.filter(|pid| {
             let environment = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
             environment.split(|&byte| byte == 0).any(|variable| variable == mark)
-        })
-        .collect()
+        }));
+        // One that ends leaves its own children to this program.
+        let (mut seen, deadline) = (own_children(), Instant::now() + PATIENCE);
+        while Instant::now() < deadline {
+            let (is_any_ending, before) = (seen.iter().any(is_ending), seen);
+            seen = own_children();
+            if !is_any_ending && seen.iter().all(|pid| before.contains(pid)) {
+                break;
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+        living
     }
 
     /// Waits until all its processes, which were these, have gone.
@@ -279,10 +289,10 @@ impl Sandbox {
         let has_threads =
             |pid| fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|tasks| tasks.count() > 1);
         // So does the last of them, for as long as it takes to free the memory.
-        let is_ending =
+        let is_left =
             |pid| fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|it| !it.contains("State:\tZ"));
         wait_until("every node has ended", || {
-            !pids.iter().any(|pid| has_threads(pid) || is_ending(pid)) && self.processes().is_empty()
+            !pids.iter().any(|pid| has_threads(pid) || is_left(pid)) && self.processes().is_empty()
         });
     }
 
@@ -296,6 +306,23 @@ impl Sandbox {
     pub fn assert_empty(&self) {
         assert_eq!((self.processes(), self.files()), (vec![], vec![]), "something was left behind");
     }
+}
+
+/// Those of all this program's threads.
+fn own_children() -> Vec<u32> {
+    let tasks = fs::read_dir("/proc/self/task").unwrap().flatten();
+    let lists = String::from_iter(tasks.flat_map(|task| fs::read_to_string(task.path().join("children"))));
+    lists.split_whitespace().map(|pid| pid.parse().unwrap()).collect()
+}
+
+/// Such a process may have lost its environment, by which a sandbox finds it. It keeps its files until its last thread has gone.
+fn is_ending(pid: &u32) -> bool {
+    const PF_EXITING: u32 = 4;
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    let Some((_, rest)) = stat.rsplit_once(") ") else { return false };
+    let fields = Vec::from_iter(rest.split(' '));
+    let (state, flags, threads) = (fields[0], fields[6].parse::<u32>().unwrap(), fields[17]);
+    flags & PF_EXITING != 0 && (state != "Z" || threads != "1")
 }
 
 /// Says how the `farline` processes ended that this program has started and not waited for. They may be another test's.
