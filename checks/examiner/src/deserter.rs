@@ -13,7 +13,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Duration;
 
-/// It gives up its place after so many stages.
+/// It gives up its place once in so many stages. That begins with its first, since on a slow machine it may not live for more.
 const STAGES_PER_DESERTION: u32 = 6;
 
 /// What a generation leaves behind.
@@ -90,7 +90,7 @@ impl<'scope> Deserter<'scope, '_> {
         for stage in view.stage..STAGES {
             in_turn(client, |client| member.take_stage(group, &mut view.enter(client), view, stage))?;
             self.stages += 1;
-            if self.stages.is_multiple_of(STAGES_PER_DESERTION) {
+            if self.stages % STAGES_PER_DESERTION == 1 {
                 break;
             }
         }
