@@ -57,7 +57,7 @@ pub const DRIFT_ONE_IN: u32 = 1000;
 
 // Stopping.
 
-/// Changes are taken again when a stop's command has not been heard for so long. Each new sequencer begins to count anew.
+/// Changes are taken again when a stop's command has not been heard for so long. Another sequencer begins to count anew.
 pub const STOP_LEASE: Duration = PROMISED_FAILOVER.saturating_add(SILENCE_LIMIT);
 
 /// How long the nodes outlive the decision to end, so that writers still learn what became of their last updates.

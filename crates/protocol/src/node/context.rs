@@ -183,6 +183,8 @@ pub struct Shared {
     pub is_for_restore: bool,
     /// The epoch in which a table cannot grow until a new map has forgotten the losses that cost no record any more.
     pub growth_waits_in: Option<Epoch>,
+    /// For how long it has made cuts without hearing the command of a stop, and the last epoch in which it did.
+    pub stop_unheard: Option<(Duration, Epoch)>,
     /// What the failure detector goes by.
     pub clock: Clock,
     /// The members that seemed to have stopped when it last judged them.

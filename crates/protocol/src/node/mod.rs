@@ -97,6 +97,7 @@ impl Node {
                 shut: Vec::new(),
                 cluster_in_use: None,
                 growth_waits_in: None,
+                stop_unheard: None,
                 is_for_restore: false,
                 clock: Default::default(),
                 gone: Vec::new(),

@@ -1,10 +1,12 @@
-//! One machine of three has crashed, an update waits for another, and an operator stops the cluster.
+//! An operator stops the cluster: while an update waits for a third machine, or with a command that falls silent.
 
 use super::*;
 use farline_protocol::client::Done;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::stop::StopStep;
+use farline_protocol::timing::STOP_LEASE;
 use farline_protocol::wire::message::Command;
+use std::time::Duration;
 
 /// The update is in the epoch's last cut, or in none.
 fn one_waits(is_in_a_cut: bool) -> (Rig, Shape) {
@@ -56,4 +58,36 @@ fn an_update_that_two_machines_have_is_neither_refused_nor_acknowledged() {
     rig.start(4);
     rig.await_commit();
     rig.assert_reads(table, 2);
+}
+
+/// Returns for how long the stop has stood, up to three leases. Meanwhile one member after another steps aside and comes back.
+fn stop_among_new_maps(is_renewed: bool) -> Duration {
+    let mut rig = Rig::new(7);
+    let table = rig.create(4);
+    let bystanders = Vec::from_iter((1..=7).filter(|it| !rig.witnesses().contains(it)));
+    order(&mut rig, StopStep::Begin);
+    let began = rig.now();
+    for bystander in bystanders.into_iter().cycle().flat_map(|it| [Some(it), None, None, None]) {
+        bystander.into_iter().for_each(|it| rig.freeze(it));
+        rig.run(1000);
+        assert!(bystander.is_none_or(|it| !rig.is_active(it)));
+        bystander.into_iter().for_each(|it| rig.thaw(it));
+        if is_renewed {
+            order(&mut rig, StopStep::Renew);
+        }
+        rig.begin_adding(table, 0..4);
+        rig.run_until(1000, |rig| rig.client.has_done());
+        let is_refused = matches!(rig.client.next_done(), Some(Done::Update(_, Err(Failure::Stopping))));
+        if !is_refused || rig.now() > began + 3 * STOP_LEASE {
+            break;
+        }
+    }
+    rig.now() - began
+}
+
+#[test]
+fn new_maps_neither_prolong_the_stop_of_a_silent_command_nor_end_that_of_a_living_one() {
+    let [silent, living] = [false, true].map(stop_among_new_maps);
+    assert!((STOP_LEASE..STOP_LEASE + Duration::from_secs(3)).contains(&silent), "it stood for {silent:?}");
+    assert!(living > 3 * STOP_LEASE, "it stood for {living:?}");
 }

@@ -63,12 +63,12 @@ impl Stopping {
                     tracing::info!("refusing changes, since the cluster is being stopped");
                     draft.record(Event::Stop(own));
                 }
-                self.renewed = Some(shared.now);
+                self.renew(shared);
                 // What the combiner has decided still happens, and must be in the checkpoint.
                 return Ok(!draft.combiner.owes(|_| true));
             }
             _ if stop != own => {}
-            StopStep::Renew => self.renewed = Some(shared.now),
+            StopStep::Renew => self.renew(shared),
             StopStep::CallOff => draft.record(Event::Stop(None)),
             StopStep::Finish(_, replaces_logs) => {
                 draft.record(Event::Stop(Some(Stop { attempt, is_final: true, replaces_logs })))
@@ -77,10 +77,21 @@ impl Stopping {
         Ok(true)
     }
 
+    fn renew(&mut self, shared: &mut Shared) {
+        (self.renewed, shared.stop_unheard) = (Some(shared.now), None);
+    }
+
+    /// A node that stays the sequencer counts on under the next map. Otherwise a stop would last for as long as maps kept coming.
     pub fn end_if_abandoned(&mut self, shared: &mut Shared, role: &Role, draft: &mut Draft) {
         if draft.metadata.stop.is_none_or(|stop| stop.is_final) || !role.map.makes_cuts() || draft.is_first {
             self.renewed = None;
-        } else if shared.is_due(*self.renewed.get_or_insert(shared.now) + STOP_LEASE) {
+            return;
+        }
+        let epoch = role.map.epoch;
+        let earlier = shared.stop_unheard.filter(|&(_, last)| last.next() == epoch).unzip().0;
+        let renewed = *self.renewed.get_or_insert(shared.now.saturating_sub(earlier.unwrap_or_default()));
+        shared.stop_unheard = Some((shared.now - renewed, epoch));
+        if shared.is_due(renewed + STOP_LEASE) {
             tracing::warn!(
                 "taking changes again, since the command that was stopping the cluster has gone silent"
             );
