@@ -152,7 +152,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         threads,
         disorder: options.disorder,
     };
-    let (knocker, steward_secret) = (Knocker::new(secret.clone()), secret.clone());
+    let steward_secret = secret.clone();
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);
@@ -176,6 +176,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let termination = has_last_words.then(|| Termination::catch(move || own_waker.wake())).transpose()?;
     let continuity = Arc::default();
     let host = Host {
+        knocker: agent.knocker(),
         agent,
         generation,
         id: me.id,
@@ -198,7 +199,6 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         redo_log,
         endpoint,
         knocks: Knocks::default(),
-        knocker,
         rpcs: HashMap::new(),
         last_rpc: 0,
         responses_in_turn: 0,

@@ -2,8 +2,10 @@
 
 use crate::Secret;
 use crate::link::Link;
+use crate::machine::{Call, CallPacer};
 use crate::paths::timing::SILENCE_LIMIT;
 use crate::waker::wait_for;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -11,6 +13,9 @@ use std::time::{Duration, Instant};
 #[derive(Debug)]
 pub struct Knocker {
     secret: Secret,
+    pacer: CallPacer,
+    /// The members whose knocks wait for their turns.
+    held: BTreeSet<SocketAddr>,
     /// Each with the time at which it was sent.
     calls: Vec<(Link, Instant)>,
 }
@@ -18,22 +23,34 @@ pub struct Knocker {
 impl Knocker {
     /// It calls nobody yet.
     pub fn new(secret: Secret) -> Knocker {
-        Knocker { secret, calls: Vec::new() }
+        Knocker { secret, pacer: CallPacer::default(), held: BTreeSet::new(), calls: Vec::new() }
+    }
+
+    pub(crate) fn paced_by(self, pacer: CallPacer) -> Knocker {
+        Knocker { pacer, ..self }
     }
 
     /// One lost packet must not make a member seem shut, so knocks overlap. But a paused member finds those that its
     /// kernel has taken when it wakes, and needs no crowd of them.
     pub fn knock(&mut self, member: SocketAddr) {
-        if !self.calls.iter().any(|(link, _)| link.address() == member && link.is_connected())
-            && let Ok(mut link) = Link::knock(member, &self.secret)
-        {
-            link.send();
-            self.calls.push((link, Instant::now()));
+        if !self.calls.iter().any(|(link, _)| link.address() == member && link.is_connected()) {
+            self.held.insert(member);
+            self.send_due();
+        }
+    }
+
+    fn send_due(&mut self) {
+        for member in self.held.extract_if(.., |&member| self.pacer.take_turn(Call::Direct(member))) {
+            if let Ok(mut link) = Link::knock(member, &self.secret) {
+                link.send();
+                self.calls.push((link, Instant::now()));
+            }
         }
     }
 
     /// The members that have shaken hands since this was last asked.
     pub fn take_answered(&mut self) -> Vec<SocketAddr> {
+        self.send_due();
         if self.calls.is_empty() {
             return Vec::new();
         }
@@ -43,6 +60,11 @@ impl Knocker {
             let is_alive = link.turn(found.next().unwrap_or_default(), |_, _| Ok(())).is_ok();
             is_alive && looked < *sent + SILENCE_LIMIT
         });
-        self.calls.extract_if(.., |(link, _)| link.is_established()).map(|(link, _)| link.address()).collect()
+        let answered = Vec::from_iter(self.calls.extract_if(.., |(link, _)| link.is_established()));
+        for (link, sent) in &answered {
+            self.pacer.succeed(Call::Direct(link.address()), sent.elapsed());
+            self.held.remove(&link.address());
+        }
+        answered.iter().map(|(link, _)| link.address()).collect()
     }
 }

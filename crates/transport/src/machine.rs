@@ -18,6 +18,9 @@ use std::time::Duration;
 pub const DIRECT_GAP: Duration = Duration::from_millis(25);
 /// The same for calls over a bridge, each of which costs another node a handshake and a call.
 const BRIDGED_GAP: Duration = Duration::from_millis(50);
+/// An agent is missed after so many calls in a row without an answer. Up to then, other faults do not delay the way round a new one.
+const FREE_CALLS: u8 = 8;
+const BUDGET: &str = "calls in vain";
 
 /// It takes no lock, which a child that was forked meanwhile would find held for ever.
 static TABLE: OnceBox<Arc<Region>> = OnceBox::new();
@@ -68,50 +71,76 @@ pub enum Call {
     Direct(SocketAddr),
     /// Over any bridge.
     Bridged(SocketAddr),
-    /// Any standby or path probe, to whichever agent.
-    Trial,
+}
+
+impl Call {
+    fn gap(self) -> Duration {
+        if let Call::Bridged(_) = self { BRIDGED_GAP } else { DIRECT_GAP }
+    }
 }
 
 /// Says when an agent may be called again.
+///
+/// The calls to all the agents that are *missed* come out of one budget, so they grow neither with the callers nor with the
+/// members. An answer from one of those ends that for it, and lets more calls go to the others.
 #[derive(Clone, Debug, Default)]
 pub struct CallPacer {
-    by_agent: Option<BackOff>,
-    /// In a large cluster, bounds the trials for all agents together.
-    in_all: Option<BackOff>,
+    back_off: Option<BackOff>,
+    /// Whether only its trials wait.
+    is_judging: bool,
+    /// Whether every trial comes out of the budget.
+    bounds_trials: bool,
 }
 
 impl CallPacer {
-    /// A node's own calls never wait. They do not grow with its clients, and it judges the others by them.
+    /// A node's own links never wait. They do not grow with its clients, and it judges the others by them.
     pub fn for_endpoint(secret: &Secret) -> CallPacer {
-        CallPacer { by_agent: (!secret.is_for_node).then(|| machine_back_off(secret)), in_all: None }
+        let back_off = if secret.is_for_node { private_back_off() } else { machine_back_off(secret) };
+        CallPacer { back_off: Some(back_off), is_judging: secret.is_for_node, bounds_trials: false }
     }
 
-    /// A relay calls for all its clients, so it does not wait for a turn among them.
-    pub fn for_relay() -> CallPacer {
-        CallPacer { by_agent: Some(private_back_off()), in_all: None }
+    /// A relay calls for all its clients, so it does not wait for a turn among them. Its node's knocks share this.
+    pub fn for_agent() -> CallPacer {
+        CallPacer { back_off: Some(private_back_off()), ..CallPacer::default() }
     }
 
     /// A machine that is overloaded finds all its paths slow. Trials of hundreds would keep it so.
     pub fn bound_trials(&mut self) {
-        self.in_all.get_or_insert_with(|| self.by_agent.clone().unwrap_or_else(private_back_off));
-    }
-
-    fn back_off(&self, call: Call) -> Option<&BackOff> {
-        if let Call::Trial = call { self.in_all.as_ref() } else { self.by_agent.as_ref() }
+        self.bounds_trials = true;
     }
 
     /// The turn for a standby or a path probe.
     pub fn take_trial(&self, call: Call) -> bool {
-        self.take_turn(call) && self.take_turn(Call::Trial)
+        self.take(call, self.bounds_trials)
     }
 
     pub fn take_turn(&self, call: Call) -> bool {
-        let gap = if let Call::Bridged(_) = call { BRIDGED_GAP } else { DIRECT_GAP };
-        self.back_off(call).is_none_or(|back_off| back_off.take_turn(call, gap, since_boot()))
+        self.is_judging || self.take(call, false)
+    }
+
+    fn take(&self, call: Call, is_never_free: bool) -> bool {
+        let Some(back_off) = &self.back_off else { return true };
+        let now = since_boot();
+        // Each agent has its own turn first, so that one with many callers gets no more of the budget than another.
+        back_off.take_turn(call, call.gap(), now)
+            && ((back_off.count_miss(call, now) <= FREE_CALLS && !is_never_free)
+                || back_off.take_turn(BUDGET, call.gap(), now))
     }
 
     pub fn succeed(&self, call: Call, took: Duration) {
-        self.back_off(call).into_iter().for_each(|back_off| back_off.succeed(call, took, since_boot()));
+        let Some(back_off) = &self.back_off else { return };
+        let now = since_boot();
+        back_off.succeed(call, took, now);
+        if back_off.end_misses(call, now) > FREE_CALLS {
+            // The call may have waited for the fault to end, so its time shows no queue.
+            back_off.succeed(BUDGET, Duration::ZERO, now);
+        }
+    }
+
+    /// A standby or a path probe has passed its trial.
+    pub fn pass_trial(&self, took: Duration) {
+        let back_off = self.back_off.iter().filter(|_| self.bounds_trials);
+        back_off.for_each(|back_off| back_off.succeed(BUDGET, took, since_boot()));
     }
 }
 

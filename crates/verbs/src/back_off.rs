@@ -7,6 +7,7 @@
 
 use crate::region::{Region, WORD_BYTES};
 use foldhash::quality::FixedState;
+use std::cell::Cell;
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -94,6 +95,29 @@ impl BackOff {
             let earned = if took <= PROMPT { 3 } else { 1 };
             Some(Entry { tries_in_vain: entry.tries_in_vain.min(BURST).saturating_sub(earned), ..entry })
         });
+    }
+
+    /// Counts one more try, and returns how many there have been since the last [answer](Self::end_misses). They are
+    /// forgotten after 3.5 s without another, which is longer than one try may take.
+    pub fn count_miss(&self, subject: impl Hash, now: Duration) -> u8 {
+        let before = self.change_misses(subject, now, |misses| misses.saturating_add(1));
+        before.saturating_add(1)
+    }
+
+    /// Notes an answer, and returns how many tries there had been since the last.
+    pub fn end_misses(&self, subject: impl Hash, now: Duration) -> u8 {
+        self.change_misses(subject, now, |_| 0)
+    }
+
+    fn change_misses(&self, subject: impl Hash, now: Duration, next: impl Fn(u8) -> u8) -> u8 {
+        let (hash, now) = (self.scope.hash_one(("misses", subject)), self.origin + now);
+        let before = Cell::new(0);
+        self.change(hash, now, |entry| {
+            let entry = own(entry, hash, now);
+            before.set(entry.tries_in_vain);
+            Some(Entry { tries_in_vain: next(entry.tries_in_vain), until: now + HORIZON * 3 / 4, ..entry })
+        });
+        before.get()
     }
 
     /// For work that takes one client many tries: says whether `holder` is among the few who do it for all, for the

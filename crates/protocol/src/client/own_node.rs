@@ -57,6 +57,11 @@ impl OwnNode {
         if self.request.is_some() { Source::Nobody } else { Source::OwnNode }
     }
 
+    /// Whether it answers, if only slowly.
+    pub fn is_alive(&self, now: Time) -> bool {
+        self.word != Word::Fails && self.request.is_none_or(|(_, sent)| now < sent + SILENCE_LIMIT)
+    }
+
     pub fn on_asking(&mut self, now: Time, serial: u32) {
         (self.request, self.next_chance) = (Some((serial, now)), now + VIEW_STALE_AFTER);
     }

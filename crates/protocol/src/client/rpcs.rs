@@ -220,6 +220,11 @@ impl Rpcs {
         is_long.then_some(&self.addresses)
     }
 
+    /// Whether it relies on the node on its machine, and that is alive.
+    pub fn has_own_node(&self, now: Time) -> bool {
+        self.own_address.is_some() && self.own_node.is_alive(now)
+    }
+
     pub fn addresses(&self) -> &[SocketAddr] {
         &self.addresses
     }

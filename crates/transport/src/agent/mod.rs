@@ -20,6 +20,7 @@ pub use rpc::Rpc;
 use crate::bulk::Meter;
 use crate::connection::Connection;
 use crate::ferry::Offers;
+use crate::knocker::Knocker;
 use crate::machine::CallPacer;
 use crate::path_finder::PathFinder;
 use crate::paths::Neighbours;
@@ -78,6 +79,7 @@ struct Shared {
     relay_mailbox: Mailbox<Connection>,
     /// Those that the relay has yet to take over.
     neighbours: Mutex<Option<(Neighbours, Vec<SocketAddr>)>>,
+    pacer: CallPacer,
     offers: Offers,
     sought: Sought,
     reverse_connections: Waiting,
@@ -130,6 +132,7 @@ impl Agent {
             meter: Arc::new(Mutex::new(Meter::new(Instant::now()))),
             relay_mailbox: Mailbox::new()?,
             neighbours: Mutex::default(),
+            pacer: CallPacer::for_agent(),
             offers: Offers::default(),
             sought: Sought::default(),
             reverse_connections: Waiting::default(),
@@ -146,7 +149,7 @@ impl Agent {
         let acceptor = Acceptor::new(listener, shared.clone())?;
         agent.spawn("agent-accept".into(), move || acceptor.run())?;
         let own_address = shared.options.advertised.unwrap_or(agent.address);
-        let mut finder = PathFinder::new(shared.options.secret.clone(), CallPacer::for_relay());
+        let mut finder = PathFinder::new(shared.options.secret.clone(), shared.pacer.clone());
         finder.table.local_agent = Some(own_address);
         finder.offers = shared.offers.clone();
         let relay = Relay::new(
@@ -186,6 +189,11 @@ impl Agent {
     /// From now on it calls these members and no others, so that their bridges need open no link to it.
     pub fn call_back(&self, members: Vec<SocketAddr>) {
         self.shared.acceptor_mailbox.send(members);
+    }
+
+    /// For its node's knocks, which share the relay's budget of calls.
+    pub fn knocker(&self) -> Knocker {
+        Knocker::new(self.shared.options.secret.clone()).paced_by(self.shared.pacer.clone())
     }
 
     pub(crate) fn offers(&self) -> Offers {

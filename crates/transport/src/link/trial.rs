@@ -3,7 +3,6 @@
 use super::Link;
 use crate::connection::Connection;
 use crate::frame;
-use crate::machine::Call;
 use crate::paths::Trial;
 use crate::paths::crawl_detector::AMPLE_BYTES;
 use crate::waker::Readiness;
@@ -36,7 +35,7 @@ impl Link {
         })?;
         if echoed_bytes.is_some_and(|bytes| trial.go_on(&mut self.connection, bytes)) {
             self.has_echoed = true;
-            self.pacer.succeed(Call::Trial, self.opened.elapsed());
+            self.pacer.pass_trial(self.opened.elapsed());
         }
         self.send();
         Ok(())
