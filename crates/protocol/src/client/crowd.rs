@@ -8,7 +8,9 @@
 //! offer ferries. The first to learn of a newer view announces that, and then each of the others fetches it.
 
 use crate::Time;
-use crate::timing::{CLIENT_RETRY_INTERVAL, EXPIRY_INTERVAL, RETRY_INTERVAL_MAX, VIEW_STALE_AFTER};
+use crate::timing::{
+    CLIENT_RETRY_INTERVAL, DESCRIPTION_HOLD, EXPIRY_INTERVAL, RETRY_INTERVAL_MAX, VIEW_STALE_AFTER,
+};
 use crate::wire::message::ClientMetadata;
 use farline_verbs::BackOff;
 use std::hash::Hash;
@@ -16,6 +18,8 @@ use std::time::Duration;
 
 /// Those who miss an announcement find the seats free.
 const NEWS_LIFETIME: Duration = Duration::from_secs(1);
+/// The client that goes round keeps that task over its longest pause, and a question to its own node.
+const ROUND_LEASE: Duration = DESCRIPTION_HOLD.saturating_add(VIEW_STALE_AFTER);
 /// What each client that waits adds to the rest of all. So they wake 10,000 times a second in all, up to the longest rest.
 const REST_PER_CLIENT: Duration = Duration::from_micros(100);
 /// They are counted anew in this time.
@@ -28,6 +32,7 @@ enum Topic {
     News,
     /// A few turns go to those without a seat, in case the seated cannot learn what they could.
     Turns,
+    Round,
 }
 
 #[derive(Debug)]
@@ -94,6 +99,12 @@ impl Crowd {
             return true;
         }
         self.back_off.take_turn(self.subject(Topic::Turns, view), CLIENT_RETRY_INTERVAL, now)
+    }
+
+    /// Whether it may go round the members of a large cluster, which takes a link to each. One client does that for its machine.
+    pub fn may_go_round(&self, view: &ClientMetadata, now: Time) -> bool {
+        let subject = self.subject(Topic::Round, Some(view));
+        self.has_news(Some(view), now) || self.back_off.take_one_of(1, subject, self.holder, ROUND_LEASE, now)
     }
 
     /// Whether another client has just gone from `view` to a newer one.
