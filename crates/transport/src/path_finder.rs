@@ -5,9 +5,11 @@ use crate::ferry::Offers;
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
 use crate::machine::{Call, CallPacer};
+use crate::paths::timing::PING_AFTER;
 use crate::paths::{LinkState, Neighbours, Network, Path, PathTable, Progress, Trial};
 use crate::waker::Readiness;
 use farline_verbs::Fault;
+use foldhash::HashSet;
 use rustix::event::PollFd;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -18,11 +20,15 @@ pub struct PathFinder {
     pub pacer: CallPacer,
     pub offers: Offers,
     pub table: PathTable<Link, Purpose>,
+    /// The agents whose machines have not taken the last call, and when one of those last answered after all.
+    absent: HashSet<SocketAddr>,
+    returned: Option<Instant>,
 }
 
 impl PathFinder {
     pub fn new(secret: Secret, pacer: CallPacer) -> PathFinder {
-        PathFinder { secret, pacer, offers: Offers::default(), table: PathTable::new(fastrand::u64(..)) }
+        let (offers, absent, returned) = Default::default();
+        PathFinder { secret, pacer, offers, table: PathTable::new(fastrand::u64(..)), absent, returned }
     }
 
     pub fn set_neighbours(&mut self, neighbours: Neighbours) {
@@ -30,6 +36,7 @@ impl PathFinder {
         if farline_verbs::sizes::crowd(neighbours.len() + 1) > 0 {
             self.pacer.bound_trials();
         }
+        self.absent.retain(|&it| neighbours.contains(&(it, true)));
         self.table.neighbours = neighbours;
     }
 
@@ -53,7 +60,10 @@ impl PathFinder {
 
     /// Fails if a probe is to take the place of `link`, which has just been watched. One that works over a bridge
     /// gives way to a direct one only if it `may_be_broken` for that.
-    pub fn watch(&mut self, link: &Link, may_be_broken: bool, looked: Instant) -> Result<(), Fault> {
+    pub fn watch(&mut self, link: &mut Link, may_be_broken: bool, looked: Instant) -> Result<(), Fault> {
+        if !self.absent.is_empty() {
+            self.follow_returns(link, looked)?;
+        }
         let state = LinkState {
             peer: link.address(),
             purpose: link.purpose(),
@@ -66,9 +76,23 @@ impl PathFinder {
         self.table.watch(state, looked).map_or(Ok(()), |why| Err(broken(state.peer, why)))
     }
 
+    /// Machines that went together come back together. So when one answers, the calls to the others are made afresh. TCP would
+    /// repeat those only after a second or two, in which the nodes would draw a map without them.
+    fn follow_returns(&mut self, link: &mut Link, looked: Instant) -> Result<(), Fault> {
+        if link.is_established() {
+            self.returned = self.absent.take(&link.address()).map(|_| looked).or(self.returned);
+        } else if let Some(returned) = self.returned.filter(|_| self.absent.contains(&link.address()))
+            && link.calling_since().is_some_and(|since| since < returned && looked >= since + PING_AFTER)
+        {
+            link.call_again()?;
+        }
+        Ok(())
+    }
+
     /// The link to go on with after `link` has failed, if one has been answered.
     pub fn successor(&mut self, link: Link) -> Option<Link> {
         let (address, purpose) = (link.address(), link.purpose());
+        self.absent.extend((!link.is_connected()).then_some(address));
         if !link.is_established() {
             self.table.note_failed_call(address, purpose, Instant::now());
         }
@@ -81,7 +105,7 @@ impl PathFinder {
 
     /// Acts on what a wait found for each probe, in the order of the [`interests`](Self::interests), and sends the probes that are due.
     pub fn turn(&mut self, found: impl FnMut(&Link) -> Readiness, looked: Instant) {
-        let PathFinder { secret, pacer, offers, table } = self;
+        let PathFinder { secret, pacer, offers, table, .. } = self;
         if table.is_searching() {
             table.turn(&mut Sockets { secret, pacer, offers, found }, looked, Instant::now());
         }

@@ -11,7 +11,7 @@
 
 use crate::Time;
 use crate::map::{Map, Member};
-use crate::timing::KNOCK_INTERVAL;
+use crate::timing::{KNOCK_INTERVAL, SILENCE_LIMIT};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
@@ -19,6 +19,9 @@ use std::net::SocketAddr;
 const ROUNDS_TO_TELL: u32 = 4;
 /// It is *shut* if this machine was in the clear for so many of them. A fault of its own may have ended just before.
 const CLEAR_ROUNDS_TO_BLAME: u32 = 3;
+/// What is said of a member that has come back is new by then: every way to it has been tried again, for enough rounds.
+pub const KNOCKS_RENEWED_AFTER: Time =
+    SILENCE_LIMIT.saturating_add(KNOCK_INTERVAL.saturating_mul(ROUNDS_TO_TELL + 1));
 /// The first round's controls are enough to outnumber two faulty machines.
 const FIRST_CONTROLS: usize = 4;
 const FURTHER_CONTROLS: usize = 2;

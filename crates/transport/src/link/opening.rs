@@ -149,6 +149,11 @@ impl Link {
         self.handshake.as_ref().is_none_or(|handshake| handshake.hello_sent)
     }
 
+    /// Since when it has been calling, if that machine has yet to take the connection.
+    pub fn calling_since(&self) -> Option<Instant> {
+        self.handshake.as_ref().filter(|it| !it.hello_sent && !self.is_held).map(|it| it.started)
+    }
+
     /// Whether the agent that it has called has proved itself.
     pub fn is_established(&self) -> bool {
         self.handshake.is_none() && !self.connection.is_shaking_hands()
@@ -160,7 +165,7 @@ impl Link {
     }
 
     /// Starts the handshake again on a new connection. No frame has left yet, so none is lost.
-    pub(super) fn call_again(&mut self) -> Result<(), Fault> {
+    pub fn call_again(&mut self) -> Result<(), Fault> {
         if self.is_calling_locally() && self.call_locally().is_ok() {
             return Ok(());
         }

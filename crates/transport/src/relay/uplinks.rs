@@ -86,7 +86,7 @@ impl Uplinks {
             let owed = uplink.outstanding.len();
             let turned = uplink.turn(poller.found(uplink.link.connection()), looked, clients, &mut self.lost);
             self.round_trip.count(&mut uplink.cadence.awaited, owed - uplink.outstanding.len(), now);
-            if let Err(fault) = turned.and_then(|()| self.finder.watch(&uplink.link, true, looked)) {
+            if let Err(fault) = turned.and_then(|()| self.finder.watch(&mut uplink.link, true, looked)) {
                 self.failed.push((end, fault));
             } else if end.1 == Purpose::Relay && self.grid.leaves_gateway(uplink.link.quiet_for(looked)) {
                 self.failed.push((end, broken(end.0, "it is silent")));

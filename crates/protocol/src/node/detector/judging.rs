@@ -29,7 +29,7 @@ impl FailureDetector {
     pub fn judge(&mut self, shared: &mut Shared) {
         self.log_budget.renew(shared.clock.now);
         self.find_broken_links(shared);
-        self.find_shut_members(shared.me.id);
+        self.find_shut_members(shared.clock.now, shared.me.id);
         self.judge_distance(shared);
         self.make_allowances(shared);
         let (now, map) = (shared.clock.now, &self.map);
@@ -110,6 +110,7 @@ impl FailureDetector {
                 tracing::info!(%member, ?verdict, evidence, ?taking, ?usual, is_refusing, "suspecting a member");
             }
             observed.verdict = verdict;
+            observed.silent_at = (verdict == Verdict::Silent).then_some(now).or(observed.silent_at);
             observed.is_only_slow = !is_refusing && silence < gauge.silence_of_slowness();
             let lost_after =
                 if awaits_another && !observed.is_lost { LOST_TOGETHER_AFTER } else { LOST_AFTER };

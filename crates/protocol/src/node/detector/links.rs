@@ -13,6 +13,7 @@ use crate::map::machines;
 use crate::model::ids::{MemberIndex, NodeId};
 use crate::node::context::Shared;
 use crate::node::delays::Gauge;
+use crate::node::knocks::KNOCKS_RENEWED_AFTER;
 use crate::timing::DELAY_LIMIT;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -158,7 +159,9 @@ impl FailureDetector {
     }
 
     /// Probes cannot show these, since they go by links that are open already.
-    pub(super) fn find_shut_members(&mut self, me: NodeId) {
+    ///
+    /// The knocks at a member that was silent altogether have failed too. One that is still active is not set aside for those.
+    pub(super) fn find_shut_members(&mut self, now: Time, me: NodeId) {
         let heard = self.nodes.iter().filter(|observed| observed.verdict < Verdict::Silent);
         let calls_in_vain =
             |by: &&Observed| by.status.as_ref().is_some_and(|it| it.unanswering.contains(&me));
@@ -170,7 +173,11 @@ impl FailureDetector {
         }
         finders.retain(|_, finders| machines(finders.iter().copied()) >= SHUT_TO_MACHINES);
         let are_few = !self.are_on_too_many(&Vec::from_iter(finders.keys().copied()));
-        let is_shut = |it: &Observed| are_few && finders.contains_key(&it.member.id);
+        let is_just_back = |it: &Observed| {
+            it.silent_at.is_some_and(|moment| now < moment + KNOCKS_RENEWED_AFTER)
+                && !self.trails(it.member.id)
+        };
+        let is_shut = |it: &Observed| are_few && finders.contains_key(&it.member.id) && !is_just_back(it);
         let are_shut = Vec::from_iter(self.nodes.iter().map(is_shut));
         self.nodes.iter_mut().zip(are_shut).for_each(|(observed, is_shut)| observed.is_shut = is_shut);
     }

@@ -87,6 +87,8 @@ pub struct Observed {
     pub(super) complained_of_at: Option<Time>,
     /// When it last seemed to have stopped. What others say of it may be from then.
     pub(super) stalled_at: Option<Time>,
+    /// When it was last found silent.
+    pub(super) silent_at: Option<Time>,
     pub(super) probe: Option<u32>,
     pub(super) probed: Probed,
     /// Whether nothing listened at its address when it was last probed.
@@ -117,6 +119,7 @@ impl Observed {
             returned_at: None,
             complained_of_at: None,
             stalled_at: None,
+            silent_at: None,
             probe: None,
             probed: Probed::default(),
             is_refusing: false,
