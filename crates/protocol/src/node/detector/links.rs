@@ -13,7 +13,6 @@ use crate::map::machines;
 use crate::model::ids::{MemberIndex, NodeId};
 use crate::node::context::Shared;
 use crate::node::delays::Gauge;
-use crate::node::knocks::KNOCKS_RENEWED_AFTER;
 use crate::timing::DELAY_LIMIT;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -173,10 +172,7 @@ impl FailureDetector {
         }
         finders.retain(|_, finders| machines(finders.iter().copied()) >= SHUT_TO_MACHINES);
         let are_few = !self.are_on_too_many(&Vec::from_iter(finders.keys().copied()));
-        let is_just_back = |it: &Observed| {
-            it.silent_at.is_some_and(|moment| now < moment + KNOCKS_RENEWED_AFTER)
-                && !self.trails(it.member.id)
-        };
+        let is_just_back = |it: &Observed| it.has_lately_been_silent(now) && !self.trails(it.member.id);
         let is_shut = |it: &Observed| are_few && finders.contains_key(&it.member.id) && !is_just_back(it);
         let are_shut = Vec::from_iter(self.nodes.iter().map(is_shut));
         self.nodes.iter_mut().zip(are_shut).for_each(|(observed, is_shut)| observed.is_shut = is_shut);

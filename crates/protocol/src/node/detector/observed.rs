@@ -4,6 +4,7 @@ use super::pace::Pace;
 use super::rounds::Probed;
 use crate::Time;
 use crate::map::{Map, Member};
+use crate::node::knocks::KNOCKS_RENEWED_AFTER;
 use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, PROBATION, PROBATION_AFTER_RELAPSE, RELAPSE_IN_A_CROWD};
 use crate::wire::message::Status;
 use std::time::Duration;
@@ -148,6 +149,11 @@ impl Observed {
     /// The verdict on a node that is steadily a little slow comes and goes, and this does not.
     pub fn has_lately_been_late(&self, now: Time) -> bool {
         self.late_at.is_some_and(|moment| now < moment + DELAY_MEMORY)
+    }
+
+    /// Whether it is silent, or was so lately that what others say of new links to it may be from then.
+    pub fn has_lately_been_silent(&self, now: Time) -> bool {
+        self.silent_at.is_some_and(|moment| now < moment + KNOCKS_RENEWED_AFTER)
     }
 
     pub fn has_lately_stalled(&self, now: Time) -> bool {

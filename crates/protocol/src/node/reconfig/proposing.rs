@@ -104,10 +104,12 @@ impl Reconfiguration {
         };
         // Any coordinator would wait for a rival that is slow but has to stay, so nothing is gained by overtaking it.
         // But one that is starved needs a turn for each of its steps, and only one or two for another's.
+        // To a monitor that has itself been cut off, all are late for a while.
+        let were_silent = view.detector.nodes.iter().filter(|it| it.has_lately_been_silent(view.now)).count();
+        let worst = if 2 * were_silent > chosen.len() { Verdict::Late } else { Verdict::Prompt };
         let rival = view.detector.nodes.iter().zip(chosen).find_map(|(node, &stays)| {
             let is_as_quick = stays && (shared.clock.is_starved() || !node.is_starved());
-            (node.member.id == coordinator && (is_as_quick || node.verdict == Verdict::Prompt))
-                .then_some(node)
+            (node.member.id == coordinator && (is_as_quick || node.verdict <= worst)).then_some(node)
         });
         // A rival that has overtaken another may be alive though it is not heard. Two such would undo each other's work
         // for as long as each is left less time than its steps take.
