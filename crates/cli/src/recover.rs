@@ -32,7 +32,7 @@ pub struct Arguments {
 pub fn run(Arguments { reporting, without, force, empty }: Arguments) -> Result<()> {
     let (cluster, mut last) = (reporting.cluster.required()?.to_string(), String::new());
     let progress = |reason: &str| {
-        if std::mem::replace(&mut last, reason.into()) != reason {
+        if is_news(&std::mem::replace(&mut last, reason.into()), reason) {
             eprintln!("{reason}");
         }
     };
@@ -42,6 +42,12 @@ pub fn run(Arguments { reporting, without, force, empty }: Arguments) -> Result<
         println!("{nodes} nodes are serving, with {tables} tables");
         lost.iter().for_each(|lost| println!("the recovery has lost {lost}"));
     })
+}
+
+/// A reason that has only lost some words is none. A step would otherwise list its nodes again whenever one has finished.
+fn is_news(last: &str, reason: &str) -> bool {
+    let mut earlier = last.split([' ', ',']);
+    !reason.split([' ', ',']).all(|word| earlier.any(|it| it == word))
 }
 
 /// How a recovery stands, with any command that would take it further in the last line.
@@ -90,4 +96,21 @@ pub fn explain(prospect: &Prospect, cluster: &str) -> String {
         (None, _) => None,
     });
     lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_news;
+
+    #[test]
+    fn a_step_names_its_nodes_once() {
+        let loading = |nodes| format!("the nodes at {nodes} are loading their records");
+        let all = loading("10.0.0.1:7400, 10.0.0.2:7400, 10.0.0.3:7400");
+        assert!(is_news("", &all));
+        for rest in ["10.0.0.1:7400, 10.0.0.2:7400, 10.0.0.3:7400", "10.0.0.1:7400, 10.0.0.2:7400", "10.0.0.3:7400"] {
+            assert!(!is_news(&all, &loading(rest)), "{rest}");
+        }
+        assert!(is_news(&all, &loading("10.0.0.4:7400")));
+        assert!(is_news(&all, "it waits for the disks at 10.0.0.1:7400 to take the new receipt"));
+    }
 }
