@@ -107,7 +107,9 @@ mod tests {
         let loading = |nodes| format!("the nodes at {nodes} are loading their records");
         let all = loading("10.0.0.1:7400, 10.0.0.2:7400, 10.0.0.3:7400");
         assert!(is_news("", &all));
-        for rest in ["10.0.0.1:7400, 10.0.0.2:7400, 10.0.0.3:7400", "10.0.0.1:7400, 10.0.0.2:7400", "10.0.0.3:7400"] {
+        for rest in
+            ["10.0.0.1:7400, 10.0.0.2:7400, 10.0.0.3:7400", "10.0.0.1:7400, 10.0.0.2:7400", "10.0.0.3:7400"]
+        {
             assert!(!is_news(&all, &loading(rest)), "{rest}");
         }
         assert!(is_news(&all, &loading("10.0.0.4:7400")));

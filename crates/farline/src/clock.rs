@@ -1,6 +1,7 @@
 //! A client's clock, with a cheaper reading for deadlines, of which it may take millions a second.
 //!
 //! It runs on while the machine is suspended, since to the rest of the cluster that is a pause like any other.
+//! Like a node's, it keeps the hardware's rate. chrony changes that of the kernel's usual clocks by up to a twelfth.
 
 use farline_protocol::Time;
 use rustix::time::{ClockId, Timespec, clock_getres, clock_gettime};
@@ -11,6 +12,20 @@ use std::time::Duration;
 /// The kernel's clocks. A test has its own, since it cannot suspend the machine.
 pub(crate) trait Kernel {
     fn read(&self, clock: ClockId) -> Duration;
+
+    /// For how long the machine is known to have been suspended.
+    fn suspended(&self) -> &AtomicTime;
+
+    /// No one clock both counts suspension and is left uncorrected.
+    #[inline]
+    fn since_boot(&self) -> Duration {
+        // In this order, a wait between the two can only make it less.
+        let suspended = self.read(ClockId::Boottime).saturating_sub(self.read(ClockId::Monotonic));
+        if suspended > self.suspended().get() {
+            self.suspended().raise(suspended);
+        }
+        self.suspended().get() + self.read(ClockId::MonotonicRaw)
+    }
 }
 
 pub(crate) struct Linux;
@@ -19,6 +34,12 @@ impl Kernel for Linux {
     #[inline]
     fn read(&self, clock: ClockId) -> Duration {
         duration(clock_gettime(clock))
+    }
+
+    #[inline]
+    fn suspended(&self) -> &AtomicTime {
+        static SUSPENDED: AtomicTime = AtomicTime(AtomicU64::new(0));
+        &SUSPENDED
     }
 }
 
@@ -44,7 +65,7 @@ impl<K: Kernel> Clock<K> {
     }
 
     pub fn now(&self) -> Time {
-        self.kernel.read(ClockId::Boottime) - self.origin
+        self.kernel.since_boot() - self.origin
     }
 
     /// What [`since_boot`] showed when this clock started.
@@ -93,7 +114,7 @@ fn nanoseconds(moment: Time) -> u64 {
 }
 
 pub(crate) fn since_boot() -> Duration {
-    Linux.read(ClockId::Boottime)
+    Linux.since_boot()
 }
 
 #[inline]
@@ -111,18 +132,35 @@ mod tests {
     struct Machine {
         awake: Cell<Duration>,
         suspended: Cell<Duration>,
+        /// What the corrections have added.
+        gained: Cell<Duration>,
+        known: AtomicTime,
     }
 
     impl Kernel for &Machine {
         fn read(&self, clock: ClockId) -> Duration {
-            let awake = self.awake.get();
+            let awake = self.awake.get() + self.gained.get();
             match clock {
+                ClockId::MonotonicRaw => self.awake.get(),
                 ClockId::Boottime => awake + self.suspended.get(),
                 ClockId::Monotonic => awake,
                 ClockId::MonotonicCoarse => TICK * (awake.as_nanos() / TICK.as_nanos()) as u32,
                 _ => unreachable!("no other clock is steady"),
             }
         }
+
+        fn suspended(&self) -> &AtomicTime {
+            &self.known
+        }
+    }
+
+    #[test]
+    fn it_keeps_its_rate_while_the_machines_time_is_corrected() {
+        let machine = Machine::default();
+        let clock = Clock::on(&machine, Duration::ZERO, TICK);
+        machine.awake.set(Duration::from_secs(12));
+        machine.gained.set(Duration::from_secs(1));
+        assert_eq!(clock.now(), Duration::from_secs(12));
     }
 
     #[test]

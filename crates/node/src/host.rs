@@ -35,7 +35,7 @@ use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Clients may send RPCs faster than the node responds, so it takes only so many RPCs before it sees to its other work.
 const RPCS_PER_TURN: usize = 256;
@@ -249,8 +249,8 @@ struct Host {
 
 impl Host {
     fn serve(mut self) -> anyhow::Result<()> {
-        let (origin, mut outbox) = (Instant::now(), Outbox::default());
-        self.node.set_live_clock(move || origin.elapsed());
+        let (clock, mut outbox) = (machine::steady_clock(), Outbox::default());
+        self.node.set_live_clock(clock);
         let (mut denials, mut trailing_log) = (Denials::default(), TrailingLog::default());
         let mut attestation = None;
         loop {
@@ -266,9 +266,9 @@ impl Host {
             );
             self.config_client.deliver(&mut self.node)?;
             self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
-            self.knock(origin.elapsed());
+            self.knock(clock());
             self.redo_log.iter().zip(self.node.feed()).for_each(|(log, feed)| log.deliver(feed));
-            let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
+            let wake = self.node.drive(clock(), &mut outbox)?;
             self.redo_log.iter().zip(self.node.feed()).for_each(|(log, feed)| log.collect(feed));
             self.leave_word();
             self.lookout.confer(&mut self.node);
@@ -299,7 +299,7 @@ impl Host {
                 self.called_back = self.node.shut_to().to_vec();
                 self.agent.call_back(self.called_back.clone());
             }
-            let now = origin.elapsed();
+            let now = clock();
             if self.metrics.as_ref().is_some_and(|metrics| metrics.is_due(now)) {
                 let report = self.report();
                 self.metrics.as_mut().expect("it is due").publish(now, report);
@@ -311,7 +311,7 @@ impl Host {
                 if let Err(fault) = &result {
                     denials.log("a link to another node", fault);
                 }
-                self.node.on_response(origin.elapsed(), tag, result);
+                self.node.on_response(clock(), tag, result);
             });
         }
     }

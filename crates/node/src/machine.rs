@@ -3,6 +3,7 @@
 use crate::control_groups;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use std::time::Duration;
 
 /// How many cores this process may use.
 pub fn cores() -> usize {
@@ -22,6 +23,13 @@ pub(crate) fn refuse_a_limit_on_time() -> anyhow::Result<()> {
         "the node would be killed after {seconds} s of processor time, and its records lost: \
          run it where the hard `ulimit -t` is unlimited"
     )
+}
+
+/// A clock that starts now, and keeps the hardware's rate while the machine's time is corrected. Clients compare theirs with it.
+pub(crate) fn steady_clock() -> impl Fn() -> Duration + Copy + Send + Sync {
+    let read = || Duration::try_from(clock_gettime(ClockId::MonotonicRaw)).unwrap_or_default();
+    let origin = read();
+    move || read() - origin
 }
 
 pub(crate) fn cpu_seconds_used() -> f64 {

@@ -221,3 +221,62 @@ fn status_waits_for_a_member_that_trails_but_still_responds() {
         status.nodes.iter().all(|node| node.answering) && status.short_shards == 0
     });
 }
+
+/// Preloaded, this makes the usual steady clock gain a twelfth, as chrony may. The kernel leaves its raw one alone.
+const SLEWING: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <linux/futex.h>
+#include <stdarg.h>
+#include <sys/syscall.h>
+#include <time.h>
+static const long G = 1000000000;
+static int (*real_clock)(clockid_t, struct timespec *);
+static long (*real_call)(long, ...);
+static struct timespec began;
+__attribute__((constructor)) static void find(void) {
+    real_clock = dlsym(RTLD_NEXT, "clock_gettime"), real_call = dlsym(RTLD_NEXT, "syscall");
+    real_clock(CLOCK_MONOTONIC, &began);
+}
+static void shift(struct timespec *time, int sign) {
+    struct timespec now;
+    real_clock(CLOCK_MONOTONIC, &now);
+    long gain = ((now.tv_sec - began.tv_sec) * G + now.tv_nsec - began.tv_nsec) / 12;
+    long total = time->tv_sec * G + time->tv_nsec + sign * gain;
+    time->tv_sec = total / G, time->tv_nsec = total % G;
+}
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = real_clock(clock, time);
+    if (clock == CLOCK_MONOTONIC) shift(time, 1);
+    return result;
+}
+/* A futex's deadline is by the kernel's clock. */
+long syscall(long number, ...) {
+    long a[6];
+    va_list list;
+    va_start(list, number);
+    for (int i = 0; i < 6; i++) a[i] = va_arg(list, long);
+    struct timespec deadline;
+    if (number == SYS_futex && (a[1] & FUTEX_CMD_MASK) == FUTEX_WAIT_BITSET && a[3])
+        deadline = *(struct timespec *)a[3], shift(&deadline, -1), a[3] = (long)&deadline;
+    return real_call(number, a[0], a[1], a[2], a[3], a[4], a[5]);
+}
+"#;
+
+#[test]
+fn a_correction_of_the_nodes_clocks_is_no_pause_of_a_worker() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("shim.c"), SLEWING).unwrap();
+    let compile = ["-shared", "-fPIC", "-o", "shim.so", "shim.c", "-ldl"];
+    succeed(Command::new("cc").args(compile).current_dir(sandbox.path("")));
+    succeed(sandbox.farline("up --nodes 3 --cluster lab").env("LD_PRELOAD", sandbox.path("shim.so")));
+    succeed(&mut sandbox.farline("table create counts --records 1 count:u64:counter --cluster lab"));
+    let mut client = farline::Client::connect(sandbox.path("lab").to_str().unwrap()).unwrap();
+    let count = client.open_table("counts").unwrap().field::<u64>("count").unwrap();
+    for _ in 0..3 {
+        let mut update = farline::Update::new();
+        update.add(0, count, 1);
+        assert_eq!(client.update(update).unwrap(), farline::Outcome::Committed);
+        thread::sleep(Duration::from_secs(4));
+    }
+}
