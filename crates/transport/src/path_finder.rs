@@ -148,3 +148,38 @@ impl<Found: FnMut(&Link) -> Readiness> Network for Sockets<'_, Found> {
         Progress { has_failed, is_established: link.is_established(), has_echoed: link.has_echoed() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::paths::timing::WATCH_INTERVAL;
+    use crate::waker::wait_for;
+    use crate::{Agent, AgentOptions, Disorder, Waker};
+    use std::net::TcpListener;
+
+    #[test]
+    fn the_calls_to_absent_agents_are_made_afresh_when_one_of_them_answers() {
+        let (secret, listen) = (Secret::generate(), || TcpListener::bind("127.0.0.1:0").unwrap());
+        let options =
+            AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder: Disorder::Mild };
+        let agent = Agent::start(listen(), options, Default::default(), Waker::new().unwrap()).unwrap();
+        let (mut finder, other) = (PathFinder::new(secret, CallPacer::default()), listen());
+        // A link that has sent nothing does not know that it is connected.
+        let [mut back, mut waiting] = [agent.address(), other.local_addr().unwrap()].map(|address| {
+            let failed = finder.open(address, Purpose::Serve, false).unwrap();
+            assert!(finder.successor(failed).is_none());
+            finder.open(address, Purpose::Serve, true).unwrap()
+        });
+        let called = waiting.calling_since();
+        finder.watch(&mut waiting, true, Instant::now() + PING_AFTER).unwrap();
+        assert_eq!(waiting.calling_since(), called);
+        while !back.is_established() {
+            back.send();
+            let readiness = wait_for([back.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
+            back.turn(readiness, |_, _| Ok(())).unwrap();
+        }
+        finder.watch(&mut back, true, Instant::now()).unwrap();
+        finder.watch(&mut waiting, true, Instant::now() + PING_AFTER).unwrap();
+        assert_ne!(waiting.calling_since(), called);
+    }
+}

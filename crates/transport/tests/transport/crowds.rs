@@ -159,3 +159,29 @@ fn clients_get_through_a_proxy_that_takes_calls_slowly() {
     crowd.ask_in_vain();
     count_calls(&proxy, forward, || eventually("all are served", || crowd.turn()));
 }
+
+#[test]
+fn the_calls_to_a_lost_rack_do_not_grow_with_it_and_all_are_served_when_it_is_back() {
+    let (secret, rack) = (Secret::generate(), [(); 40].map(|()| listener()));
+    let (node, addresses) =
+        (node_on(listener(), &secret), rack.each_ref().map(|it| it.local_addr().unwrap()));
+    let client = |(target, relay)| {
+        let mut client = Client { endpoint: Endpoint::new(secret.clone()), ..Client::new(target) };
+        client.endpoint.set_relay(relay);
+        client.post(0).flush(REGION);
+        client
+    };
+    let ways = addresses.into_iter().flat_map(|it| [(it, None), (it, Some(node.address()))]);
+    let (mut crowd, mut knocker) = (Crowd(ways.map(client).collect()), node.agent.knocker());
+    rack.iter().for_each(|it| it.set_nonblocking(true).unwrap());
+    let (started, mut calls) = (Instant::now(), 0);
+    while started.elapsed() < 2 * ASKING {
+        assert!(!crowd.turn() && knocker.take_answered().is_empty());
+        addresses.into_iter().for_each(|it| knocker.knock(it));
+        calls += rack.iter().map(|it| it.incoming().map_while(Result::ok).count()).sum::<usize>();
+    }
+    // The clients and the node each have nine calls to an agent before they miss it, and then a budget for all agents.
+    assert!(calls < 2 * 9 * rack.len() + 2 * RETRIES_MAX, "{calls} calls");
+    let _back = rack.map(|it| node_on(it, &secret));
+    eventually("all are served", || crowd.turn());
+}

@@ -134,6 +134,23 @@ fn a_member_that_takes_no_new_links_from_two_others_trails_for_as_long_as_that_l
 }
 
 #[test]
+fn a_member_that_is_back_is_not_set_aside_for_the_knocks_that_failed_in_its_absence() {
+    let mut rig = Rig::new(5);
+    rig.create(4);
+    rig.cut_off_from_store = (1..=5).collect();
+    rig.freeze(5);
+    find_shut(&mut rig, &[2, 4], &[5]);
+    rig.run(1500);
+    rig.thaw(5);
+    rig.run(700);
+    rig.cut_off_from_store.clear();
+    rig.run(700);
+    assert!(rig.ever_trailed().is_empty());
+    // These are new.
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(5));
+}
+
+#[test]
 fn a_member_that_takes_no_new_links_stays_if_updates_need_it_and_knows_whom_to_call_back() {
     let mut rig = Rig::new(3);
     let table = rig.create(4);

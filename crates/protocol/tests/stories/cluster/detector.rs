@@ -329,3 +329,22 @@ fn a_member_that_is_behind_again_after_a_relapse_does_not_come_back_to_undo_its_
     rig.release();
     rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() == 0 && rig.map().members.len() == 5);
 }
+
+#[test]
+fn a_member_that_keeps_standing_still_is_not_called_back_again_and_again() {
+    let mut rig = Rig::going_round(12, Settings::default());
+    rig.create(4);
+    let member = (1..=12).rev().find(|it| !rig.witnesses().contains(it)).unwrap();
+    rig.freeze(member);
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(member));
+    let maps = rig.maps.len();
+    for _ in 0..12 {
+        rig.thaw(member);
+        rig.run(400);
+        rig.freeze(member);
+        rig.run(700);
+    }
+    assert!(rig.maps.len() <= maps + 2, "{} maps", rig.maps.len() - maps);
+    rig.thaw(member);
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(member));
+}

@@ -4,12 +4,14 @@ use super::rig::CLIENT;
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Token};
+use farline_protocol::map::Placement;
 use farline_protocol::model::ids::CutNumber;
 use farline_protocol::wire::layout::CONTROL;
 use farline_protocol::wire::message::Command;
 use farline_protocol::wire::passing::Call;
 use farline_verbs::outbox;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 const MACHINES: u16 = 17;
 
@@ -121,6 +123,45 @@ fn a_writer_leaves_the_sequencer_and_the_store_alone_however_long_the_map_takes(
     assert!(
         calls.all(|(_, it)| matches!(it, Request::Describe(_) | Request::PassOn { .. } | Request::Listen(_)))
     );
+}
+
+#[test]
+fn a_client_offers_a_ferry_only_if_the_node_on_its_machine_is_no_bridge() {
+    let (mut rig, table) = with_a_client_beside_a_node();
+    rig.serving().into_iter().for_each(|holder| rig.freeze(holder));
+    rig.begin_adding(table, 0..4);
+    rig.run(5000);
+    assert!(rig.client.nodes_that_miss_each_other().is_none());
+    rig.freeze(9);
+    rig.run_until(FAILOVER_MS, |rig| rig.client.nodes_that_miss_each_other().is_some());
+}
+
+#[test]
+fn a_rack_that_comes_back_leaves_the_change_of_map_to_its_coordinator() {
+    let mut rig = Rig::going_round(24, Settings::default());
+    let table = rig.create(4);
+    rig.add(table);
+    let (map, witnesses) = (Arc::clone(rig.map()), rig.witnesses());
+    let numbers =
+        |it: &Placement| Vec::from_iter(it.holders.iter().map(|it| map.members[it.index()].address.port()));
+    let rack = map.shards.iter().map(numbers).find(|it| it.iter().all(|it| !witnesses.contains(it))).unwrap();
+    let cut = rack.clone();
+    rig.hold(move |it| cut.contains(&it.from) != cut.contains(&it.to));
+    rig.run(4000);
+    let (proposed, last) = (rig.configuration.proposed, rack[2]);
+    let coordinator = *rig.hosts.iter().find(|(_, it)| it.id == rig.configuration.coordinator).unwrap().0;
+    assert!(proposed > map.epoch && rig.map().epoch == map.epoch);
+    // The change takes a while, and nobody's links to the last member are back. Of its own, that to the coordinator is slowest.
+    let is_slow = move |it: &Message| {
+        it.request().is_some_and(|request| {
+            matches!(request, Request::Seal { .. }) || (it.to == last && it.from != last)
+        })
+    };
+    rig.hold(move |it| is_slow(it) || (it.from, it.to) == (last, coordinator));
+    rig.run(700);
+    rig.hold(is_slow);
+    rig.run(1500);
+    assert_eq!(rig.configuration.proposed, proposed);
 }
 
 #[test]

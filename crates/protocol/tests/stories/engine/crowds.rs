@@ -1,13 +1,14 @@
 //! The clients of one machine wait together.
 
 use super::{Client, respond_to_verb};
-use crate::map;
+use crate::{map, member};
 use farline_protocol::Time;
 use farline_protocol::client::ClientEngine;
 use farline_protocol::model::ids::Epoch;
 use farline_protocol::wire::message::{self, Request};
 use farline_verbs::outbox::Header;
-use farline_verbs::{BackOff, Region, Tag};
+use farline_verbs::{BackOff, Peer, Region, Tag};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Clients with an update each. The nodes tell them the map, and answer nothing else.
@@ -21,15 +22,22 @@ struct Crowd {
 struct Counts {
     wakes: usize,
     describes: usize,
+    /// Each client, with each node that it has asked.
+    links: BTreeSet<(usize, u16)>,
 }
 
 impl Crowd {
     fn new(size: u64, backs_off: bool) -> Crowd {
+        Crowd::among(3, size, backs_off)
+    }
+
+    /// In a large cluster they are beside a node, which is silent.
+    fn among(members: u16, size: u64, backs_off: bool) -> Crowd {
         let back_off = BackOff::new(Arc::new(Region::new(BackOff::TABLE_BYTES).unwrap()), 0);
         let client = |seed| {
-            let engine = ClientEngine::new(seed);
+            let engine = ClientEngine::new(seed).on_machine(member(9).machine);
             let engine = if backs_off { engine.backing_off_with(back_off.clone()) } else { engine };
-            let mut client = Client::connect_with(engine, map(1, &[1, 2, 3], 3));
+            let mut client = Client::connect_with(engine, map(1, &Vec::from_iter(1..=members), 3));
             client.run_with(10, respond_to_verb);
             client.update(1);
             (client, Time::ZERO)
@@ -43,15 +51,19 @@ impl Crowd {
         let mut counts = Counts::default();
         for _ in 0..milliseconds {
             self.now += Time::from_millis(1);
-            for (client, wake) in self.clients.iter_mut().filter(|(_, wake)| *wake <= self.now) {
+            let due = self.clients.iter_mut().enumerate().filter(|(_, (_, wake))| *wake <= self.now);
+            for (number, (client, wake)) in due {
                 *wake = client.engine.drive(self.now, &mut client.outbox);
                 counts.wakes += 1;
                 for (header, body) in client.outbox.frames().filter(|(header, _)| header.kind == Header::RPC)
                 {
-                    if let Ok(request @ Request::Describe(_)) = message::decode(body) {
+                    if let Ok(request @ Request::Describe(_)) = message::decode(body)
+                        && client.outbox.address(Peer(header.peer)) != member(9).address
+                    {
                         let response = message::encode(&client.respond_to_rpc(request));
                         client.engine.on_response(Tag(header.tag), Ok(&response));
                         counts.describes += 1;
+                        counts.links.insert((number, header.peer));
                         *wake = self.now;
                     }
                 }
@@ -83,4 +95,11 @@ fn all_of_a_crowd_have_a_new_map_soon_after_the_first() {
     assert!(
         crowd.clients.iter().all(|(client, _)| client.engine.description().unwrap().map.epoch == Epoch(2))
     );
+}
+
+#[test]
+fn one_client_goes_round_a_large_cluster_for_its_machine() {
+    let mut crowd = Crowd::among(40, 10, true);
+    let links = crowd.run(5000).links.len();
+    assert_eq!(links, 39);
 }

@@ -222,6 +222,7 @@ impl Client {
                 cut: CutNumber(1 << 40),
                 pinned: None,
             }),
+            Request::PassOn { call, .. } => self.respond_to_rpc(call.into()),
             Request::ClockOf(_) => Response::clock(self.now),
             _ => Response::Described(description),
         }
