@@ -88,6 +88,8 @@ pub struct Observed {
     pub(super) complained_of_at: Option<Time>,
     /// When it last seemed to have stopped. What others say of it may be from then.
     pub(super) stalled_at: Option<Time>,
+    /// Whether it has been late again since it had served its probation.
+    pub(super) has_failed_again: bool,
     /// When it was last found silent.
     pub(super) silent_at: Option<Time>,
     pub(super) probe: Option<u32>,
@@ -120,6 +122,7 @@ impl Observed {
             returned_at: None,
             complained_of_at: None,
             stalled_at: None,
+            has_failed_again: false,
             silent_at: None,
             probe: None,
             probed: Probed::default(),
@@ -163,7 +166,7 @@ impl Observed {
     /// A machine that is slow only under load looks prompt while it trails. The only test is to let it come back, which
     /// costs the others about a second, so after one such failure it is tried seldom.
     pub(super) fn begin_probation(&mut self, now: Time, map: &Map, has_relapsed: bool) {
-        self.late_at = Some(now);
+        (self.late_at, self.has_failed_again) = (Some(now), false);
         // Where the others go round a slow member, they gain less by its absence.
         let after_relapse =
             if map.crowd() > 0 && !map.may_lag() { RELAPSE_IN_A_CROWD } else { PROBATION_AFTER_RELAPSE };
@@ -171,10 +174,12 @@ impl Observed {
     }
 
     /// A node on probation is held to a limit that any machine passes now and then. So one finding puts the end off
-    /// only a little, and it takes a run of them to keep a node out.
+    /// only a little, and it takes a run of them to keep a node out. One that keeps failing just as it is called back is held to
+    /// the same as one that has relapsed, since each call costs a change of map.
     pub(super) fn find_late(&mut self, now: Time, has_relapsed: bool) {
         self.late_at = Some(now);
-        let latest = now + if has_relapsed { DELAY_MEMORY } else { PROBATION };
+        self.has_failed_again |= now >= self.probation_ends;
+        let latest = now + if has_relapsed || self.has_failed_again { DELAY_MEMORY } else { PROBATION };
         self.probation_ends = self.probation_ends.max(latest.min(self.probation_ends + PROBATION));
     }
 }
