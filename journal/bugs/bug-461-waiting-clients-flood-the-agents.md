@@ -1,4 +1,4 @@
-# Bug 461, partly open: waiting clients flooded the agents, and refusals passed for damage
+# Bug 461: waiting clients flooded the agents, and refusals passed for damage
 
 Found in runs on 64 machines, and traced by a tester on one.
 
@@ -21,4 +21,10 @@ A knock now counts its frames, so that a refusal without TLS is no damage either
 
 **Cost.** By the budget, a ferry's first offers take about 1.3 s on 64 machines, and 9 s on 256. A client takes over from another on its machine up to 0.4 s later.
 
-**What is left.** Calls to members that do not answer are paced for each member, directly and over bridges. They are most of the 125, and grow with the rack.
+**The second fix.** Calls to members that did not answer were still paced for each member, and every client that was stuck went round them all.
+Now [all those calls come out of one budget](../one-budget-for-waiting.md), one client goes round for its machine, and a client beside a live node of a large cluster offers no ferry.
+Once the first tries are over, each of 24 machines opens 30 to 40 connections a second in place of 122, and each of 36 opens 25 to 40 in place of 100.
+Service came back no sooner for that alone. [Bug 516](bug-516-a-rack-comes-back-in-pieces.md) has the reasons.
+
+**Its tests.** `the_calls_to_a_lost_rack_do_not_grow_with_it_and_all_are_served_when_it_is_back` counted 8,495 calls without the budget, and allows 1,428.
+`one_client_goes_round_a_large_cluster_for_its_machine` and `a_client_offers_a_ferry_only_if_the_node_on_its_machine_is_no_bridge` fail without their rules too.

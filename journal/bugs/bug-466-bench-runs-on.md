@@ -12,4 +12,8 @@ Found in runs on 64 machines.
 
 **Cost.** None.
 
-**What is left.** `recover` prints all addresses anew for each node, and `status` took over 3 s on 256 busy machines.
+**`recover` printed all addresses anew for each node that finished.** It now prints a reason only if that has a word which the last one lacked.
+`a_step_names_its_nodes_once` tests that rule. It has not been seen on a large cluster since.
+
+**What is left.** `status` took over 3 s on 256 busy machines, and nobody has traced that. By reading, it opens a link with TLS to every member from one thread, allows them 2 s,
+and then asks the sequencer once more for each silent member that trails, one after another.
