@@ -59,6 +59,6 @@ The first two seeds looked like a cost, and the next four did not. No more is fo
 
 ## What is left
 
-- A petition that a turn keeps still holds up its writer's later batches.
-- Nothing became needless but the second test of what a turn keeps. The scopes, `has_kept_petition` and the first outcome are all still needed.
+- A petition that a turn keeps still holds up its writer's later batches. A steward now hands its updates back then. To evict every writer that is kept would let the next turn begin before it has joined again.
+- Nothing became needless but the second test of what a turn keeps. The scopes, `kept_writers` and the first outcome are all still needed.
 - The simulator's workers take no turns, so only stories and real processes test those. It has no drawn mix of hot moves, turns and drops.

@@ -172,13 +172,24 @@ pub mod control {
     }
 
     /// So many `writers` have a session. The load is shared as among so many `sharers`, which allows for so many `halvings`.
-    pub fn writers_word(writers: usize, sharers: usize, halvings: u32) -> u64 {
-        (writers as u64) << 32 | u64::from(halvings) << 24 | sharers as u64
+    /// `kept` has the [bits](writer_bit) of those whose petitions wait for another's turn.
+    pub fn writers_word(writers: usize, sharers: usize, halvings: u32, kept: u16) -> u64 {
+        u64::from(kept) << 48 | (writers as u64) << 32 | u64::from(halvings) << 24 | sharers as u64
     }
 
     /// The reverse.
-    pub fn writers_in(word: u64) -> (usize, usize, u32) {
-        ((word >> 32) as usize, word as usize % (1 << 24), u32::from((word >> 24) as u8))
+    pub fn writers_in(word: u64) -> (usize, usize, u32, u16) {
+        (
+            usize::from((word >> 32) as u16),
+            word as usize % (1 << 24),
+            u32::from((word >> 24) as u8),
+            (word >> 48) as u16,
+        )
+    }
+
+    /// Every sixteenth writer has the same.
+    pub fn writer_bit(writer_id: WriterId) -> u16 {
+        1 << (writer_id.0 % 16)
     }
 
     /// The moment that is published once the true one has passed. A reader needs no clock to understand that.

@@ -258,6 +258,7 @@ impl Writer {
         self.hidden_pauses.compare_clocks(shared, view, outbox, is_busy);
         self.fail_unusable(shared, view);
         self.leave_outgrown_scope();
+        self.leave_a_turn_to_the_workers(shared.now);
         if !view.takes_updates {
             if !self.is_idle() {
                 shared.trouble = why_no_updates(view.map());

@@ -65,6 +65,10 @@ impl Petitioning {
         guard
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.petition.runs.is_empty()
+    }
+
     pub fn to_words(&self) -> Vec<u64> {
         self.petition.to_words()
     }

@@ -30,6 +30,8 @@ pub struct Pulse {
     pub sharers: usize,
     /// How often that has halved the shares.
     pub halvings: u32,
+    /// The bits of the writers whose petitions wait for a turn.
+    pub kept: u16,
     /// How long the last response took, if that came by the detour.
     pub detour_trip: Option<Duration>,
     /// The latest that it has seen of the sequencer's clock.
@@ -116,7 +118,7 @@ impl Pulse {
         if Time::from_millis(clock_ms) > self.reading {
             (self.reading, self.read_by) = (Time::from_millis(clock_ms), None);
         }
-        (self.writers, self.sharers, self.halvings) = control::writers_in(writers);
+        (self.writers, self.sharers, self.halvings, self.kept) = control::writers_in(writers);
         // One of the two has stood still, so the last line may have been too old.
         if !self.last.reading.is_zero() && self.reading > self.last.reading + PATIENCE {
             self.next = now;

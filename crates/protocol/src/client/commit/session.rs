@@ -14,9 +14,12 @@ use crate::model::limits::forwarded_max;
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::slot::{Lock, Words};
 use crate::model::table::Place;
-use crate::timing::{CLIENT_RETRY_INTERVAL, PATIENCE, RETRY_INTERVAL_MAX, retry_interval};
+use crate::timing::{
+    CLIENT_RETRY_INTERVAL, HEARTBEAT_INTERVAL, PATIENCE, RETRY_INTERVAL_MAX, retry_interval,
+};
 use crate::wire::delivery::Courier;
 use crate::wire::inbox::Session;
+use crate::wire::layout::control;
 use crate::wire::message::{ClientMetadata, Response};
 use crate::wire::passing::Call;
 use crate::wire::tags::{self, Label};
@@ -41,6 +44,20 @@ impl Writer {
             self.session = None;
             (self.joining, self.next_join) = (None, Time::ZERO);
         }
+    }
+
+    /// All of a writer's batches wait behind a petition that a turn keeps. So a steward ends its session, which hands every update
+    /// back. Only the workers that change the turn's counters then wait.
+    pub(super) fn leave_a_turn_to_the_workers(&mut self, now: Time) {
+        let is_kept = |session: &mut Session| {
+            let waits = |it: &Batch| {
+                it.is_ready && !it.petitioning.is_empty() && now >= it.started + HEARTBEAT_INTERVAL
+            };
+            self.is_stewards
+                && self.acknowledgements.pulse.kept & control::writer_bit(session.writer_id) != 0
+                && self.batches.front().is_some_and(waits)
+        };
+        self.session.take_if(is_kept);
     }
 
     pub(super) fn join(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {

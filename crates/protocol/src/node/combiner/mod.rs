@@ -174,9 +174,14 @@ impl Combiner {
         self.backlog.turns.keep_waiting(writer, petition)
     }
 
+    /// The bits of the writers for which that has been so in the last draft of a cut.
+    pub fn kept_writers(&self) -> u16 {
+        self.backlog.turns.kept_writers
+    }
+
     /// To be called before a cut's petitions are heard.
     pub fn begin_cut(&mut self) {
-        self.backlog.turns.has_kept_petition = false;
+        self.backlog.turns.kept_writers = 0;
         self.has_taken_large = false;
     }
 

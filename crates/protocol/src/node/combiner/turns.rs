@@ -13,6 +13,7 @@ use crate::model::update::{Action, Step};
 use crate::node::context::Shared;
 use crate::timing::TURN_MAX;
 use crate::wire::inbox::Session;
+use crate::wire::layout::control;
 use crate::wire::petition::Petition;
 use crate::{HashMap, Time};
 use farline_verbs::LINE_BYTES;
@@ -46,8 +47,9 @@ pub struct Turns {
     kept: HashMap<Record, Session>,
     /// Whether one has ended, so that others may go on.
     pub has_ended: bool,
-    /// Whether a petition has had to wait in the last draft of a cut. It is heard before the next turn at any counter.
-    pub has_kept_petition: bool,
+    /// The [bits](control::writer_bit) of the writers whose petitions have had to wait in the last draft of a cut. Those are
+    /// heard before the next turn at any counter.
+    pub kept_writers: u16,
     counts: u64,
 }
 
@@ -87,7 +89,7 @@ impl Turns {
                 let mut counters = changes.map(|step| &run.counters[step.counter as usize]);
                 counters.any(|it| it.lines.numbers().iter().any(|&line| is_kept((it.table, line))))
             });
-        self.has_kept_petition |= must_wait;
+        self.kept_writers |= if must_wait { control::writer_bit(writer.writer_id) } else { 0 };
         must_wait
     }
 
@@ -104,7 +106,7 @@ impl Turns {
         let mut claim =
             |locks: &[HoldingIndex]| locks.iter().map(|&index| holdings.claim(index, self.counts)).max();
         self.under_way.values().for_each(|turn| _ = claim(&turn.locks));
-        let may_keep_counters = has_arbiter && !self.has_kept_petition;
+        let may_keep_counters = has_arbiter && self.kept_writers == 0;
         // A bounded counter has no lock that could be claimed.
         let mut counted = BTreeSet::new();
         let is_due = |update: &mut Blocked| {

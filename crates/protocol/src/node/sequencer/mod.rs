@@ -212,7 +212,7 @@ impl Sequencer {
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
         self.publish(control::CLOCK, shared.now.as_millis() as u64);
-        self.publish(control::WRITERS, self.sessions.writers_word());
+        self.publish(control::WRITERS, self.sessions.writers_word(self.combiner.kept_writers()));
         if !applier.is_applying() {
             shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
         }

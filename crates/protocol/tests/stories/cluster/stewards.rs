@@ -4,7 +4,10 @@ use super::rig::NEIGHBOUR;
 use super::*;
 use farline_protocol::client::steward::{Steward, WorkerId};
 use farline_protocol::client::{Done, Leave, Token};
+use farline_protocol::model::schema::{Schema, Type};
+use farline_protocol::model::table::TableSpec;
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
+use farline_protocol::wire::forwarding::Errand;
 use farline_protocol::wire::message::Command;
 use farline_protocol::wire::steward::{Duty, Mail, message_words};
 use std::time::Duration;
@@ -292,4 +295,28 @@ fn a_broken_worker_does_the_others_no_harm() {
         assert!(!machine.sent.is_empty(), "{duty:?}");
         assert_eq!(machine.rig.neighbour().counters().evictions, 0);
     }
+}
+
+#[test]
+fn a_turn_that_keeps_one_of_a_stewards_updates_holds_up_no_other() {
+    let mut machine = Machine::new(Duty::Updates);
+    let schema = Schema::new().plain("plain", Type::U64).bounded("bounded", Type::U64);
+    let spec = TableSpec { name: "records".into(), schema, record_count: 1, nonce: 0 };
+    machine.rig.command(Command::Create(spec));
+    let table = machine.rig.describe().tables.iter().find(|it| it.spec.name == "records").unwrap().shape;
+    let [test, change] = [turns::COUNTS_ZERO, turns::COUNT].map(|action| turns::steps(table, [0], &[action]));
+    // The steward learns of the table meanwhile. The turn is the worker's own, and so another writer's to the steward.
+    for (errand, steps) in [(Errand::Update, &change), (Errand::Update, &change), (Errand::AwaitTurn, &test)]
+    {
+        turns::send(&mut machine.rig, turns::ONE, errand, steps);
+        machine.run(100);
+        _ = turns::outcome_within(&mut machine.rig, turns::ONE, 1);
+    }
+    turns::send(&mut machine.rig, turns::ONE, Errand::Update, &change);
+    machine.run(10);
+    machine.rig.begin_adding(machine.table, 0..4);
+    machine.run(40);
+    assert_eq!(machine.rig.count_on(1, machine.table), Some(1), "the steward has not been held up");
+    machine.run(250);
+    assert_eq!(machine.rig.count_on(1, machine.table), Some(2));
 }

@@ -10,9 +10,9 @@ use farline_protocol::wire::forwarding::Errand;
 use farline_protocol::wire::message::Command;
 
 pub const ADD: Action = Action::Plain(Change::AddInteger);
-const COUNT: Action = Action::Bounded(Change::AddInteger);
+pub const COUNT: Action = Action::Bounded(Change::AddInteger);
 const IS_ZERO: Action = Action::Test(Comparison::Equal, Collation::Unsigned);
-const COUNTS_ZERO: Action = Action::Bound(Comparison::Equal, Collation::Unsigned);
+pub const COUNTS_ZERO: Action = Action::Bound(Comparison::Equal, Collation::Unsigned);
 /// How a plain field is tested and changed, and how a bounded counter is.
 const KINDS: [[Action; 2]; 2] = [[IS_ZERO, ADD], [COUNTS_ZERO, COUNT]];
 
@@ -239,7 +239,6 @@ fn a_drop_waits_for_no_later_turn() {
     rig.run_until(30, |rig| rig.activity(1).table_bytes < table_bytes);
 }
 
-/// A steward is one writer for all the workers of its machine.
 #[test]
 #[ignore = "a known issue: a writer's later batches wait behind a petition that a turn keeps"]
 fn a_turn_at_a_bounded_counter_holds_up_no_update_of_other_records() {

@@ -93,10 +93,15 @@ impl Sessions {
         self.writers.values().map(|watched| watched.totals(map)).collect()
     }
 
-    /// How many writers they are told that there are.
-    pub fn writers_word(&self) -> u64 {
+    /// How many writers they are told that there are, and which of them a turn has `kept`.
+    pub fn writers_word(&self, kept: u16) -> u64 {
         let writers = self.writers.len();
-        crate::wire::layout::control::writers_word(writers, self.room.sharers(writers), self.room.halvings)
+        crate::wire::layout::control::writers_word(
+            writers,
+            self.room.sharers(writers),
+            self.room.halvings,
+            kept,
+        )
     }
 
     /// The members at which the writers listen for which a cut has news.
