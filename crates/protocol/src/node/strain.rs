@@ -4,17 +4,29 @@
 //! member late, and so on. To replace a member costs more still, since all its shards are copied.
 
 use crate::Time;
-use crate::timing::{CUTS_TO_SETTLE, LOST_AFTER, SETTLING_MAX, SILENCE_LIMIT, SLOW_CUT};
+use crate::timing::{
+    CUTS_TO_SETTLE, LAG_IN_A_CROWD_MAX, LOST_AFTER, SETTLING_MAX, SILENCE_LIMIT, SLOW_CUT,
+    STALL_IN_A_CROWD_MAX,
+};
 use std::time::Duration;
 
 /// With more of its budget for the log used on any member, the member that is furthest behind may be replaced.
 pub const LOG_PERCENT_OF_THE_HOPELESS: u64 = 50;
+
+/// The writers join in an epoch's second cut.
+const CUTS_TO_JOIN: u32 = 2;
 
 /// It is of one epoch, and outlasts the seal, since the next map is drawn by it.
 #[derive(Debug, Default)]
 pub struct Strain {
     /// When the change of map ended. The first map has thrown no work away.
     changed_at: Option<Time>,
+    /// When this node was first sealed for the next.
+    sealed_at: Option<Time>,
+    /// From when on the writers have waited too long for the epoch's first cuts, and how many have settled.
+    writers_due_at: Time,
+    cuts_settled: u32,
+    is_held_up: bool,
     /// When the open cut was made.
     cut_made_at: Option<Time>,
     longest_cut: Duration,
@@ -32,9 +44,34 @@ pub struct Strain {
 }
 
 impl Strain {
-    pub fn new(now: Time, is_change: bool) -> Strain {
+    /// That of the next epoch, which begins `now`.
+    pub fn next(&self, now: Time, is_change: bool) -> Strain {
         let changed_at = is_change.then_some(now);
-        Strain { changed_at, excused_at: now, had_room_at: now, ..Strain::default() }
+        let writers_due_at =
+            (self.sealed_at.unwrap_or(now) + LAG_IN_A_CROWD_MAX).max(now + STALL_IN_A_CROWD_MAX);
+        Strain { changed_at, writers_due_at, excused_at: now, had_room_at: now, ..Strain::default() }
+    }
+
+    pub fn note_seal(&mut self, now: Time) {
+        self.sealed_at.get_or_insert(now);
+    }
+
+    pub fn note_cut_settled(&mut self) {
+        self.cuts_settled = self.cuts_settled.saturating_add(1);
+    }
+
+    /// Whether the writers of a crowd have stood still since the seal for as long as a member may lag. The change, the first cut
+    /// and the cut with their joins each wait for every member, and a slow one must not have that time for each.
+    pub fn are_writers_overdue(&self, now: Time) -> bool {
+        self.cuts_settled < CUTS_TO_JOIN
+            && self
+                .changed_at
+                .is_some_and(|changed| (self.writers_due_at..changed + SETTLING_MAX).contains(&now))
+    }
+
+    /// A member holds the writers up, so the next map is not to wait for them.
+    pub fn give_up_settling(&mut self) {
+        self.is_held_up = true;
     }
 
     pub fn note_cut_made(&mut self, now: Time) {
@@ -74,7 +111,10 @@ impl Strain {
     pub fn is_settling(&self, now: Time) -> bool {
         let open = self.cut_made_at.map_or(Duration::ZERO, |made| now - made);
         let needed = (CUTS_TO_SETTLE * self.longest_cut.max(open)).min(SETTLING_MAX);
-        self.changed_at.is_some_and(|changed| now < changed + needed) && open < SILENCE_LIMIT + self.leeway
+        let is_held_up = self.is_held_up && self.cuts_settled < CUTS_TO_JOIN;
+        !is_held_up
+            && self.changed_at.is_some_and(|changed| now < changed + needed)
+            && open < SILENCE_LIMIT + self.leeway
     }
 }
 

@@ -53,7 +53,12 @@ impl FailureDetector {
                 late.retain(|&index| index == map.sequencer().index());
             }
             let lag_max = if map.crowd() > 0 { LAG_IN_A_CROWD_MAX } else { LAG_MAX };
-            late_with_cuts.extend(shared.cut_delays.overdue_by(lag_max, now));
+            let is_pressing = map.crowd() > 0 && shared.strain.are_writers_overdue(shared.now);
+            let holdups = shared.cut_delays.overdue_by(if is_pressing { STALL_MAX } else { lag_max }, now);
+            if is_pressing && !holdups.is_empty() {
+                shared.strain.give_up_settling();
+            }
+            late_with_cuts.extend(holdups);
             // Slow trips hold nobody up but in a change of map, and most of a crowd's slow spells are over in a few seconds.
             let can_wait = map.crowd() > 0 && !self.is_changing() && !shared.strain.is_settling(shared.now);
             late_with_probes.extend(self.probes.slow_for(if can_wait { LOST_AFTER } else { lag_max }, now));
@@ -210,6 +215,8 @@ impl FailureDetector {
     /// One that has paused starts afresh when it wakes.
     pub fn judge_paces(&mut self, shared: &Shared, closed: Option<CutNumber>) {
         let is_overloaded = shared.strain.are_cuts_slow(shared.now);
+        // Most of a crowd's slow spells are over before a silent member would count as lost.
+        let trials = if self.map.crowd() > 0 { 2 } else { 1 };
         let is_sequencer = self.map.index_of(shared.me.id) == Some(self.map.sequencer());
         for (member, observed) in self.map.indexes().zip(&mut self.nodes) {
             let is_timed =
@@ -220,9 +227,10 @@ impl FailureDetector {
             let queue = Duration::from_millis(observed.status.as_ref().map_or(0, |it| it.own_trip_ms.into()));
             match (applied.filter(|_| is_timed), closed) {
                 (None, _) => observed.pace = Pace::default(),
-                (Some(applied), Some(closed)) => observed
-                    .pace
-                    .note(shared.clock.now, Sighting { applied, closed, lateness, queue, is_overloaded }),
+                (Some(applied), Some(closed)) => observed.pace.note(
+                    shared.clock.now,
+                    Sighting { applied, closed, lateness, queue, is_overloaded, trials },
+                ),
                 // The map is changing, and the next is drawn by what has been found so far.
                 (Some(_), None) => {}
             }

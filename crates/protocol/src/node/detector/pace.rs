@@ -24,6 +24,8 @@ pub struct Sighting {
     pub queue: Duration,
     /// Whether the cuts are slow, so that all machines have too much to do.
     pub is_overloaded: bool,
+    /// How many trials it has for its backlog.
+    pub trials: u32,
 }
 
 #[derive(Debug)]
@@ -42,6 +44,8 @@ struct Trial {
 #[derive(Debug, Default)]
 pub struct Pace {
     trial: Option<Trial>,
+    /// In how many in a row it has not replayed its backlog.
+    failures: u32,
     /// Whether it has failed its last trial, and has yet to do what the present one asks.
     pub is_too_slow: bool,
 }
@@ -50,7 +54,7 @@ impl Pace {
     pub fn note(
         &mut self,
         now: Time,
-        Sighting { applied, closed, lateness, queue, is_overloaded }: Sighting,
+        Sighting { applied, closed, lateness, queue, is_overloaded, trials }: Sighting,
     ) {
         let new = Trial {
             began: now,
@@ -71,8 +75,9 @@ impl Pace {
             let queue =
                 if trial.under_overload > 0 { trial.queues / trial.sightings } else { Duration::ZERO };
             let is_excused = 4 * trial.under_overload > trial.sightings || queue >= TAKEOVER_TRIP_MAX;
-            self.is_too_slow =
-                trial.lateness >= TAKEOVER_TRIP_MAX + queue || (applied < trial.goal && !is_excused);
+            let is_behind = applied < trial.goal && !is_excused;
+            self.failures = if is_behind { self.failures.saturating_add(1) } else { 0 };
+            self.is_too_slow = trial.lateness >= TAKEOVER_TRIP_MAX + queue || self.failures >= trials;
         }
     }
 }

@@ -10,7 +10,6 @@ use crate::model::ids::{Epoch, NodeId};
 use crate::node::context::Shared;
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
-use crate::node::strain::Strain;
 use crate::timing::{ABSENCE_WHEN_TOO_SLOW, FAREWELL, OBJECTION_TIME, POLL_INTERVAL};
 use crate::wire::message::Request;
 use farline_verbs::Outbox;
@@ -187,7 +186,7 @@ impl Reconfiguration {
         self.wanting_since = None;
         self.obstacle = None;
         self.stall.end();
-        shared.strain = Strain::new(shared.now, old.is_some());
+        shared.strain = shared.strain.next(shared.now, old.is_some());
         self.probed_at = shared.clock.now;
         self.next_application = Time::ZERO;
         Ok(())

@@ -92,6 +92,7 @@ impl Replica {
     pub fn seal(&mut self, shared: &mut Shared, cluster: u64, base: Epoch, epoch: Epoch) -> io::Result<()> {
         if self.map().is_some_and(|map| (map.cluster, map.epoch) == (cluster, base)) && epoch > self.sealed {
             tracing::info!(%epoch, "sealed");
+            shared.strain.note_seal(shared.now);
             self.sealed = epoch;
             self.stop(shared)?;
         }

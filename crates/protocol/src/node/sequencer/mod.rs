@@ -380,6 +380,7 @@ impl Sequencer {
         while let Some(cut) = self.spreading.take_settled() {
             self.settled = Some(cut.number).filter(|_| role.map.makes_cuts());
             self.sessions.cut_settled(shared.now);
+            shared.strain.note_cut_settled();
             self.count_everywhere(shared, cut.number);
             let combiners = cut.advances.iter().find(|advance| advance.writer_id == COMBINER_ID);
             self.combiner.cut_settled(combiners.map(|advance| advance.batch));

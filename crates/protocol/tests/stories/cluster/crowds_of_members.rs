@@ -345,3 +345,41 @@ fn a_crowds_failover_is_in_time_whenever_another_member_has_turned_slow() {
         rig.await_commit();
     }
 }
+
+/// The first cut waits for every member, and so does the one in which the writers join.
+#[test]
+fn a_slow_member_has_one_limit_for_all_the_steps_that_follow_a_change_of_map() {
+    let mut rig = Rig::going_round(34, Settings::default());
+    let table = rig.create(4);
+    rig.add(table);
+    let [gone, slow, ..] = without_a_role(&rig)[10..] else { panic!() };
+    rig.freeze(gone);
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(gone));
+    rig.run(2);
+    let began_ms = rig.now_ms;
+    rig.begin_adding(table, 0..4);
+    rig.run_until(FAILOVER_MS, |rig| {
+        let is_held = (rig.now_ms - began_ms + 1) % 1800 > 0;
+        rig.hold(move |it| is_held && it.to == slow && !matches!(it.request(), Some(Request::Probe(_))));
+        rig.client.has_done()
+    });
+    assert!(rig.now_ms < began_ms + 2800, "it took {} ms", rig.now_ms - began_ms);
+}
+
+#[test]
+fn a_member_that_answers_gets_as_long_to_catch_up_as_a_silent_one_gets_to_return() {
+    for (slow_ms, cause) in [(4500, None), (8000, Some(Cause::Behind))] {
+        let mut rig = Rig::going_round(34, Settings::default());
+        let (table, slow) = (rig.create(4), without_a_role(&rig)[10]);
+        rig.freeze(slow);
+        rig.run_until(FAILOVER_MS, |rig| !rig.is_active(slow));
+        rig.add(table);
+        rig.hold(move |it| it.from == slow && matches!(it.request(), Some(Request::Log(_))));
+        rig.thaw(slow);
+        rig.run(slow_ms);
+        rig.release();
+        rig.run(1000);
+        let mut causes = rig.maps.iter().flat_map(|(_, map)| map.indexes().filter_map(|it| map.cause(it)));
+        assert_eq!(causes.find(|&it| it != Cause::Late), cause, "after {slow_ms} ms");
+    }
+}
