@@ -26,5 +26,11 @@ Now [all those calls come out of one budget](../one-budget-for-waiting.md), one 
 Once the first tries are over, each of 24 machines opens 30 to 40 connections a second in place of 122, and each of 36 opens 25 to 40 in place of 100.
 Service came back no sooner for that alone. [Bug 516](bug-516-a-rack-comes-back-in-pieces.md) has the reasons.
 
+**On 64 machines of 8 cores,** with the defaults and 6.4 million visits a second offered, 16 were cut off for 12 s. After the first 3 s, one of the others opened about 20 connections a second, and one in the rack about 90.
+The rack's workers went on 0.6 to 1.6 s after the healing. The longest wait elsewhere was 2.4 s, and so it was when the sequencer's machine and etcd's leader were lost later.
+But no shard had all its copies in that rack, so the others did not have to wait. That is one run, and its waits come from samples of each worker, 0.3 s apart.
+In the half second after the healing, that machine of the rack opened 765 connections, since its workers had left their node ([bug 462](bug-462-a-slow-machine-holds-writers-up.md)).
+The tester's case on 24 machines ended with 48 a second, and the last worker went on after 3.7 s. One run before the fix had 122 and 19.8 s.
+
 **Its tests.** `the_calls_to_a_lost_rack_do_not_grow_with_it_and_all_are_served_when_it_is_back` counted 8,495 calls without the budget, and allows 1,428.
 `one_client_goes_round_a_large_cluster_for_its_machine` and `a_client_offers_a_ferry_only_if_the_node_on_its_machine_is_no_bridge` fail without their rules too.
