@@ -5,9 +5,11 @@ use crate::ferry::Offers;
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
 use crate::machine::{Call, CallPacer};
+use crate::paths::timing::PING_AFTER;
 use crate::paths::{LinkState, Neighbours, Network, Path, PathTable, Progress, Trial};
 use crate::waker::Readiness;
 use farline_verbs::Fault;
+use foldhash::HashSet;
 use rustix::event::PollFd;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -18,11 +20,15 @@ pub struct PathFinder {
     pub pacer: CallPacer,
     pub offers: Offers,
     pub table: PathTable<Link, Purpose>,
+    /// The agents whose machines have not taken the last call, and when one of those last answered after all.
+    absent: HashSet<SocketAddr>,
+    returned: Option<Instant>,
 }
 
 impl PathFinder {
     pub fn new(secret: Secret, pacer: CallPacer) -> PathFinder {
-        PathFinder { secret, pacer, offers: Offers::default(), table: PathTable::new(fastrand::u64(..)) }
+        let (offers, absent, returned) = Default::default();
+        PathFinder { secret, pacer, offers, table: PathTable::new(fastrand::u64(..)), absent, returned }
     }
 
     pub fn set_neighbours(&mut self, neighbours: Neighbours) {
@@ -30,6 +36,7 @@ impl PathFinder {
         if farline_verbs::sizes::crowd(neighbours.len() + 1) > 0 {
             self.pacer.bound_trials();
         }
+        self.absent.retain(|&it| neighbours.contains(&(it, true)));
         self.table.neighbours = neighbours;
     }
 
@@ -53,7 +60,10 @@ impl PathFinder {
 
     /// Fails if a probe is to take the place of `link`, which has just been watched. One that works over a bridge
     /// gives way to a direct one only if it `may_be_broken` for that.
-    pub fn watch(&mut self, link: &Link, may_be_broken: bool, looked: Instant) -> Result<(), Fault> {
+    pub fn watch(&mut self, link: &mut Link, may_be_broken: bool, looked: Instant) -> Result<(), Fault> {
+        if !self.absent.is_empty() {
+            self.follow_returns(link, looked)?;
+        }
         let state = LinkState {
             peer: link.address(),
             purpose: link.purpose(),
@@ -66,9 +76,23 @@ impl PathFinder {
         self.table.watch(state, looked).map_or(Ok(()), |why| Err(broken(state.peer, why)))
     }
 
+    /// Machines that went together come back together. So when one answers, the calls to the others are made afresh. TCP would
+    /// repeat those only after a second or two, in which the nodes would draw a map without them.
+    fn follow_returns(&mut self, link: &mut Link, looked: Instant) -> Result<(), Fault> {
+        if link.is_established() {
+            self.returned = self.absent.take(&link.address()).map(|_| looked).or(self.returned);
+        } else if let Some(returned) = self.returned.filter(|_| self.absent.contains(&link.address()))
+            && link.calling_since().is_some_and(|since| since < returned && looked >= since + PING_AFTER)
+        {
+            link.call_again()?;
+        }
+        Ok(())
+    }
+
     /// The link to go on with after `link` has failed, if one has been answered.
     pub fn successor(&mut self, link: Link) -> Option<Link> {
         let (address, purpose) = (link.address(), link.purpose());
+        self.absent.extend((!link.is_connected()).then_some(address));
         if !link.is_established() {
             self.table.note_failed_call(address, purpose, Instant::now());
         }
@@ -81,7 +105,7 @@ impl PathFinder {
 
     /// Acts on what a wait found for each probe, in the order of the [`interests`](Self::interests), and sends the probes that are due.
     pub fn turn(&mut self, found: impl FnMut(&Link) -> Readiness, looked: Instant) {
-        let PathFinder { secret, pacer, offers, table } = self;
+        let PathFinder { secret, pacer, offers, table, .. } = self;
         if table.is_searching() {
             table.turn(&mut Sockets { secret, pacer, offers, found }, looked, Instant::now());
         }
@@ -122,5 +146,40 @@ impl<Found: FnMut(&Link) -> Readiness> Network for Sockets<'_, Found> {
         let readiness = (self.found)(link);
         let has_failed = link.turn_on_trial(trial, readiness).is_err();
         Progress { has_failed, is_established: link.is_established(), has_echoed: link.has_echoed() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::paths::timing::WATCH_INTERVAL;
+    use crate::waker::wait_for;
+    use crate::{Agent, AgentOptions, Disorder, Waker};
+    use std::net::TcpListener;
+
+    #[test]
+    fn the_calls_to_absent_agents_are_made_afresh_when_one_of_them_answers() {
+        let (secret, listen) = (Secret::generate(), || TcpListener::bind("127.0.0.1:0").unwrap());
+        let options =
+            AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder: Disorder::Mild };
+        let agent = Agent::start(listen(), options, Default::default(), Waker::new().unwrap()).unwrap();
+        let (mut finder, other) = (PathFinder::new(secret, CallPacer::default()), listen());
+        // A link that has sent nothing does not know that it is connected.
+        let [mut back, mut waiting] = [agent.address(), other.local_addr().unwrap()].map(|address| {
+            let failed = finder.open(address, Purpose::Serve, false).unwrap();
+            assert!(finder.successor(failed).is_none());
+            finder.open(address, Purpose::Serve, true).unwrap()
+        });
+        let called = waiting.calling_since();
+        finder.watch(&mut waiting, true, Instant::now() + PING_AFTER).unwrap();
+        assert_eq!(waiting.calling_since(), called);
+        while !back.is_established() {
+            back.send();
+            let readiness = wait_for([back.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
+            back.turn(readiness, |_, _| Ok(())).unwrap();
+        }
+        finder.watch(&mut back, true, Instant::now()).unwrap();
+        finder.watch(&mut waiting, true, Instant::now() + PING_AFTER).unwrap();
+        assert_ne!(waiting.calling_since(), called);
     }
 }
