@@ -109,15 +109,49 @@ fn an_update_that_was_in_flight_stays_unknown() {
 }
 
 #[test]
-#[ignore = "a known issue: the cluster remembers only restores of all its tables"]
-fn the_forced_restore_of_one_table_counts_as_a_loss() {
-    let mut lab = Lab::start(true);
-    let (mut client, table) = lab.client();
-    let going_back = lab.checkpoint();
-    assert_eq!(client.update(job(&table, 0)).unwrap(), Outcome::Committed);
-    lab.run(&format!("{going_back} --table t"));
-    lab.stop_and_start();
-    assert!(has_lost(client.read(&table, &[0])), "the client is told that nothing is lost");
+fn the_forced_restore_of_one_table_counts_as_a_loss_for_those_who_were_there_before_it() {
+    for (keeps_logs, is_cut) in [(true, true), (true, false), (false, false)] {
+        let mut lab = Lab::start(keeps_logs);
+        let [(mut idle, table), (mut busy, _)] = [(); 2].map(|()| lab.client());
+        let going_back = format!("{} --table t", lab.checkpoint());
+        assert_eq!(idle.update(job(&table, 0)).unwrap(), Outcome::Committed);
+        busy.read(&table, &[0]).unwrap();
+        lab.run(&going_back);
+        let (mut between, restored) = lab.client();
+        assert_eq!(between.update(job(&restored, 0)).unwrap(), Outcome::Committed);
+        lab.run(&going_back);
+        let (mut later, restored) = lab.client();
+        assert_eq!(later.update(job(&restored, 1)).unwrap(), Outcome::Committed);
+        busy.open_table("t").and_then(|it| busy.read(&it, &[1])).unwrap();
+        if is_cut {
+            later.sync().unwrap();
+            lab.cut_power_and_start();
+        } else {
+            lab.stop_and_start();
+        }
+        let told = [idle, busy, between, later].map(|mut it| has_lost(it.tables()));
+        assert_eq!(told, [true, true, true, false], "logs: {keeps_logs}, power cut: {is_cut}");
+    }
+}
+
+#[test]
+fn so_does_one_after_the_restart_unless_it_only_makes_a_copy() {
+    for keeps_logs in [true, false] {
+        let mut lab = Lab::start(keeps_logs);
+        let [(mut first, table), (mut second, _), (mut third, _)] = [(); 3].map(|()| lab.client());
+        let going_back = format!("{} --table t", lab.checkpoint());
+        assert_eq!(first.update(job(&table, 0)).unwrap(), Outcome::Committed);
+        second.read(&table, &[0]).and(third.read(&table, &[0])).unwrap();
+        lab.stop_and_start();
+        lab.run(&format!("{going_back} --as copy"));
+        assert!(!has_lost(first.tables()));
+        lab.run(&going_back);
+        assert!(has_lost(second.tables()));
+        lab.run("table drop t");
+        lab.run(&going_back.replace("--force ", ""));
+        lab.run("table rename t u");
+        assert!(has_lost(third.tables()));
+    }
 }
 
 #[test]

@@ -89,7 +89,8 @@ fn carry_out(
     let id = table.shape().table;
     load(client, std::mem::take(&mut sources.parts), &[passing], observe)
         .inspect_err(|_| _ = client.drop_table(&table))?;
-    let renamed = client.command(Command::Install { table: id, name: name.into(), replaces });
+    let goes_back = replaces.is_some() || name == restore.table;
+    let renamed = client.command(Command::Install { table: id, name: name.into(), replaces, goes_back });
     // If it may have its real name, it may be in use.
     let tables =
         renamed.inspect_err(|error| _ = (!error.may_have_happened()).then(|| client.drop_table(&table)))?;

@@ -21,6 +21,8 @@ pub struct Parting {
     next_question: Time,
     /// How often the tables had changed when the client was first shown one that is whole.
     pub since: Option<u64>,
+    /// The nonces of the tables that had been set back by then.
+    setbacks: Vec<u64>,
     /// The last cut that the cluster has kept, if it knows of any, once it is known to have gone on.
     kept: Option<Option<CutNumber>>,
 }
@@ -29,7 +31,10 @@ impl Parting {
     pub fn note_view(&mut self, view: &ClientMetadata) {
         let is_any_whole =
             || view.tables.iter().any(|it| RestoreCommand::attempt_of(&it.spec.name).is_none());
-        self.since = self.since.or_else(|| is_any_whole().then_some(view.version.1));
+        if self.since.is_none() && is_any_whole() {
+            self.since = Some(view.version.1);
+            self.setbacks = view.tables.iter().filter_map(|it| it.spec.setback()).collect();
+        }
     }
 
     /// A repair abandons whatever some nodes had gone on to do, and nobody knows where they parted.
@@ -56,8 +61,10 @@ impl Parting {
 
     pub fn on_response(&mut self, shared: &mut Shared, result: Result<&[u64], Fault>) {
         match result.map(message::decode) {
-            Ok(Ok(Response::Kept(cluster, kept))) if Some(cluster) == self.successor => {
-                self.kept.get_or_insert(kept);
+            Ok(Ok(Response::Kept(cluster, kept, setbacks))) if Some(cluster) == self.successor => {
+                // Cuts go on through the restore of one table, so they do not show what that has undone.
+                let is_undone = self.since.is_some() && setbacks.iter().any(|it| !self.setbacks.contains(it));
+                self.kept.get_or_insert(kept.filter(|_| !is_undone));
             }
             Ok(Ok(Response::NotNow(reason))) => shared.trouble = reason,
             _ => {}

@@ -133,8 +133,8 @@ pub enum Event {
     Grow(TableId, u64),
     /// A table takes another name.
     Rename(TableId, String),
-    /// The same, for a table that has been restored beside the others.
-    Installed(TableId, String),
+    /// The same, for a table that has been restored beside the others, and whether it has gone back by that.
+    Installed(TableId, String, bool),
     /// The serving replicas save these slots in the pinned ring, as they are after this cut.
     PinSlots(Vec<SlotId>),
     /// A writer has taken the rulings on its batches up to this one.
@@ -474,8 +474,12 @@ impl Metadata {
                 self.entry_mut(*table).spec.name.clone_from(name);
                 self.table_changes += 1;
             }
-            Event::Installed(table, name) => {
+            Event::Installed(table, name, goes_back) => {
                 self.install(*table, name);
+                if *goes_back {
+                    let spec = &mut self.entry_mut(*table).spec;
+                    spec.nonce = spec.nonce_after_setback();
+                }
                 self.table_changes += 1;
             }
             Event::Pin(pin) => {

@@ -14,6 +14,7 @@ use crate::model::slot;
 use farline_verbs::LINE_BYTES;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use twox_hash::XxHash3_64;
 
 /// Half a word, as each of the links in a slot.
 const LINK_BYTES: u64 = 4;
@@ -31,6 +32,20 @@ pub struct TableSpec {
     pub record_count: u64,
     /// Drawn by the creator, so that asking twice is not mistaken for a clash of names.
     pub nonce: u64,
+}
+
+impl TableSpec {
+    /// Its nonce, if a restore of this table alone has put an older state in its place. Logs and checkpoints keep
+    /// nonces, so a later cluster can still tell that to a client (P15).
+    pub(crate) fn setback(&self) -> Option<u64> {
+        Some(self.nonce).filter(|&nonce| nonce == self.nonce_after_setback())
+    }
+
+    /// The upper half stays, and the lower is a hash of that. Checkpoints hold such nonces, so this must never change.
+    pub(crate) fn nonce_after_setback(&self) -> u64 {
+        let upper = self.nonce >> 32;
+        upper << 32 | XxHash3_64::oneshot_with_seed(upper, b"set back") >> 32
+    }
 }
 
 /// A table that exists.

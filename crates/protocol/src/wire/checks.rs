@@ -203,7 +203,7 @@ impl Metadata {
                 let fits = |entry: &Arc<TableEntry>| entry.shape.grown_to(record_count).is_sound();
                 !exists.contains_key(&table) && self.tables.get(&table).is_some_and(fits)
             }
-            Event::Rename(table, _) | Event::Installed(table, _) => {
+            Event::Rename(table, _) | Event::Installed(table, ..) => {
                 !exists.contains_key(&table) && self.tables.contains_key(&table)
             }
             Event::Leap(era, writer) => {

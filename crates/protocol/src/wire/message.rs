@@ -322,6 +322,8 @@ pub enum Command {
         name: String,
         /// The table that had the name when the restore set out. It is dropped in the same cut, and no other is.
         replaces: Option<TableId>,
+        /// Whether it takes the place of a later state, and is not just a copy under a new name.
+        goes_back: bool,
     },
     /// As `Describe`, but it is refused while tables are due back from a checkpoint.
     DescribeWhole,
@@ -490,7 +492,8 @@ pub enum Response {
     /// The cut is not durable yet, since this is so.
     NotDurable(String),
     /// The node's cluster, and the last cut that it has kept of the history that was asked about, if it knows of any.
-    Kept(u64, Option<CutNumber>),
+    /// Last come the nonces of its tables that have been set back by a restore of their own.
+    Kept(u64, Option<CutNumber>, Vec<u64>),
     /// See [`Request::Summons`].
     Attendance(Box<Attendance>),
     /// See [`Request::Recover`]. There is none unless some node has found that no map can open.

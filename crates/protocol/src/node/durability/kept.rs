@@ -23,7 +23,7 @@ pub fn tell_kept(shared: &Shared, replica: &Replica, asked: Origin, since: u64) 
         let restored = metadata.restored_from.filter(|state| is_whole && state.is_of(asked, since))?;
         Some(restored.cut.min(recovered.unwrap_or(CutNumber::END)))
     });
-    Response::Kept(map.cluster, kept)
+    Response::Kept(map.cluster, kept, metadata.tables.values().filter_map(|it| it.spec.setback()).collect())
 }
 
 /// It knows only if every later history has begun with a recovery. A salvage gives up records of any age, and after a

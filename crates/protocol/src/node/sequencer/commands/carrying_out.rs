@@ -174,7 +174,7 @@ impl Commands {
                 let events = together::rename(draft.metadata, table, name).map_err(Response::Rejected)?;
                 events.into_iter().for_each(|event| draft.record(event));
             }
-            Command::Install { table, ref name, replaces } => {
+            Command::Install { table, ref name, replaces, goes_back } => {
                 if let Some(old) = tables::admit_replacement(draft.metadata, table, name, replaces)
                     .map_err(Response::Rejected)?
                 {
@@ -183,7 +183,7 @@ impl Commands {
                     {
                         return Ok(None);
                     }
-                    draft.record(Event::Installed(table, name.clone()));
+                    draft.record(Event::Installed(table, name.clone(), goes_back));
                 }
             }
             Command::Drop(table) if draft.metadata.tables.contains_key(&table) => {
