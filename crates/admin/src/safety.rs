@@ -1,7 +1,9 @@
 //! What a status says of the records' safety: the last checkpoint, and whether nodes have restarted and lost their memory.
 
 use crate::catalogue::time_of;
-use crate::jobs;
+use crate::surveyed::Surveyed;
+use crate::{jobs, will};
+use farline::rpc::Rpc;
 use farline::{Client, Result};
 use farline_protocol::map::{COPIES, Map};
 use farline_protocol::model::ids::MemberIndex;
@@ -9,6 +11,7 @@ use farline_protocol::model::job::{Folder, Job, JobResult, Present, Saved, State
 use farline_protocol::wire::message::Report;
 use serde::Serialize;
 use std::net::SocketAddr;
+use std::time::UNIX_EPOCH;
 
 /// How the cluster stands with its checkpoints, by the nodes that answer.
 #[derive(Clone, Debug, Serialize)]
@@ -82,7 +85,8 @@ impl CheckpointStatus {
     pub(crate) fn search_disks(&mut self, client: &mut Client, map: &Map, reports: &Reports) -> Result<()> {
         let nodes = map.members.iter().zip(reports).filter(|(_, report)| report.is_some());
         let lists = nodes.map(|(it, _)| (it.address, Job::List { others: Vec::new(), described: None }));
-        let (mut found, mut restores) = (Vec::new(), Vec::new());
+        let recorded = will::stored_if_at_hand(client).map(|it| it.restored);
+        let (mut found, mut restores) = (Vec::new(), Vec::from_iter(recorded.flatten()));
         for (_, result) in jobs::try_jobs(client, "listing", lists, &mut |_| {})?.finished {
             if let JobResult::Listed { folders, present, .. } = result {
                 found.extend(folders.into_iter().filter(|it| it.confirmed));
@@ -91,7 +95,7 @@ impl CheckpointStatus {
             }
         }
         let describe = |state: StateId| (state.to_string(), time_of(state, &found));
-        self.to_restore = last_saved(map, &found, &restores).map(describe);
+        self.to_restore = recorded.and(last_saved(map, &found, &restores)).map(describe);
         let newest = found.iter().map(|it| it.state).max();
         let has_no_sequel =
             |state: &StateId| found.iter().all(|it| it.state != *state || it.sequel.is_none());
@@ -101,6 +105,21 @@ impl CheckpointStatus {
         }
         Ok(())
     }
+}
+
+/// Tells the configuration store that the restore of a `checkpoint` has just begun, and has given up all later ones.
+pub(crate) fn record_restore(client: &mut Client, checkpoint: StateId) -> Result<()> {
+    let (mut store, description) = (client.config_store(), client.description());
+    let unix_milliseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let state = description.map.state_after(description.last_table_change, unix_milliseconds);
+    let recording = Surveyed::History(&description.map).amend(&mut store, &mut false, |stored| {
+        // Another restore may have overtaken this one.
+        if stored.restored.is_none_or(|it| it.state.history != state.history || it.state.cut < state.cut) {
+            stored.restored = Some(Present { state, restored_from: Some(checkpoint) });
+        }
+        Ok(())
+    });
+    recording.map(drop)
 }
 
 /// The checkpoint that the cluster of `map` has last taken or restored, unless anything shows that more has happened since.

@@ -183,6 +183,7 @@ fn fill(
     let names = passing.iter().zip(&sources.tables).map(name).collect::<Option<_>>();
     let names =
         names.ok_or_else(|| Error::Failed("a table was dropped while it was being restored".into()))?;
+    crate::safety::record_restore(client, sources.state)?;
     client.await_touched_memory();
 
     load(client, std::mem::take(&mut sources.parts), &passing, observe)?;

@@ -47,6 +47,22 @@ fn nor_is_a_checkpoint_that_a_restore_has_given_up() {
 }
 
 #[test]
+fn not_even_if_no_disk_could_note_that_restore() {
+    let (lab, mut nodes) = serving();
+    let good = checkpoint(&lab);
+    run(&lab, &["update graph 7.label=666"]);
+    let bad = checkpoint(&lab);
+    // With a folder in the way of its draft, a note fails as it would on a full disk.
+    for (node, name) in (0..3).flat_map(|node| [(node, &good), (node, &bad)]) {
+        std::fs::create_dir(lab.sandbox.path(&format!("data-{node}/checkpoint-{name}/sequel-draft")))
+            .unwrap();
+    }
+    run(&lab, &[&format!("restore --force --checkpoint {good}")]);
+    (0..2).for_each(|_| assert_brings_back(&lab, &mut nodes, 42));
+    assert!(!lab.sandbox.path(&format!("data-0/checkpoint-{good}/restored")).exists());
+}
+
+#[test]
 fn nor_is_a_later_one_of_another_cluster() {
     let ((lab, mut nodes), (other, _others)) = (serving(), serving());
     checkpoint(&lab);

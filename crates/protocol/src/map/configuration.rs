@@ -4,6 +4,7 @@ use super::arrangement::{Map, Member};
 use super::lineage::{GivenUp, Lineage};
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
+use crate::model::job::Present;
 use crate::model::metadata::Cut;
 use crate::model::stop::{Bequest, Resumption, Will};
 use crate::model::versions::Versions;
@@ -134,6 +135,9 @@ pub struct Configuration {
     /// What the last attempt at a stop of this cluster would leave.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub will: Option<Will>,
+    /// The state in which the last restore of this cluster began, and its checkpoint. The disks may have no room to note that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<Present>,
     /// The last try at bringing that back unasked.
     pub resumption: Option<Resumption>,
     /// The last few clusters that were given up on purpose. Nothing else makes a node forget its own (C10).
@@ -193,6 +197,7 @@ impl Configuration {
             may_found: false,
             stopped: None,
             will: None,
+            restored: None,
             resumption: None,
             given_up: self.giving_up(false),
             is_in_doubt: false,
