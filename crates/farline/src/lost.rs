@@ -8,7 +8,15 @@ impl Table {
     /// Whether a restore has brought it back in place of a table with this `name`, which had lost records.
     #[doc(hidden)]
     pub fn is_damaged_copy_of(&self, name: &str) -> bool {
-        self.name().strip_prefix(damaged::PREFIX) == Some(name)
+        self.copied_names().any(|it| it == name)
+    }
+
+    /// The names that the table of which it is such a copy may have had. A copy is numbered if its name was taken.
+    #[doc(hidden)]
+    pub fn copied_names(&self) -> impl Iterator<Item = &str> {
+        let rest = self.name().strip_prefix(damaged::PREFIX);
+        let numbered = rest.and_then(|it| it.split_once('-')).filter(|it| it.0.parse::<u16>().is_ok());
+        rest.into_iter().chain(numbered.map(|it| it.1))
     }
 }
 

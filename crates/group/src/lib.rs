@@ -68,6 +68,8 @@ pub use exchange::{Delivery, PARCEL_OVERHEAD_BYTES, Parcel, Parcels};
 pub use group::{Group, View};
 pub use kept::Kept;
 pub use ledger::Applied;
+#[doc(hidden)]
+pub use ownership::is_unmarked;
 pub use plan::{Plan, Policy};
 pub use progress::{Progress, State};
 pub use reduce::{Operation, Reducible};

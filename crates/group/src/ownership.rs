@@ -95,7 +95,7 @@ fn kind(purpose: &str) -> &str {
 }
 
 /// Whether a table has no mark, and is just what a group would make under its name.
-fn is_unmarked(purpose: &str, table: &Table) -> bool {
+pub fn is_unmarked(purpose: &str, table: &Table) -> bool {
     let schema = || match (kind(purpose), &purpose[kind(purpose).len()..]) {
         (ROSTER, "") => Some(Roster::schema()),
         ("guard", _) => Some(Generation::guard_schema()),

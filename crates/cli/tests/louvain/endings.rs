@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 
 use super::common::{self, FARLINE, PATIENCE};
-use super::stepping::READING;
+use super::stepping::{CONTRACTING, READING};
 use super::{Scene, fail, succeed};
 
 #[test]
@@ -23,6 +23,35 @@ fn a_signal_ends_a_run_whose_cluster_does_not_answer_and_the_tables_are_named() 
     fail(run.part, "farline discard test");
     assert!(signalled.elapsed() < PATIENCE / 2);
     scene.cluster.pids().into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
+}
+
+#[test]
+fn discard_drops_the_damaged_copies_of_its_run_and_no_other_table() {
+    let scene = Scene::new();
+    let client = &mut common::connect(&scene.cluster);
+    // A renamed table loses its mark, as a copy does. The second copy of a name is numbered.
+    for (name, number) in [("test", ""), ("test", "2-"), ("test2", ""), ("test", "live")] {
+        let mut run =
+            scene.start_stepped(&format!("louvain --vertices 999 --edges 9999 --workers 1 --run {name}"));
+        let _held = run.lead_to(CONTRACTING);
+        common::signal(run.part.id(), Signal::TERM);
+        fail(run.part, "is kept");
+        let tables = client.tables().unwrap();
+        for table in tables.iter().filter(|it| it.name().starts_with("job-") && number != "live") {
+            client.rename_table(table, &format!("damaged-in-salvage-{number}{}", table.name())).unwrap();
+        }
+    }
+    let users = ["damaged-in-salvage-3-job-test/run", "damaged-in-salvage-job-test-0123456789abcdef/board"];
+    for name in users {
+        succeed(scene.start(&format!("table create {name} --records 1 a:u8")));
+    }
+    let mut others = scene.tables();
+    others.retain(|it| it.contains("job-test2") || users.contains(&it.as_str()));
+    succeed(scene.start("discard test"));
+    assert_eq!(scene.tables(), others);
+    fail(scene.start("discard test"), "there is no run test");
+    succeed(scene.start("discard test2"));
+    assert_eq!(scene.tables(), users);
 }
 
 #[test]

@@ -32,6 +32,12 @@ fn schema() -> Schema {
     Schema::new().plain("token", Type::U64).plain("text", Type::Bytes(TEXT_BYTES as _))
 }
 
+/// The rest of a `table`'s name, if that begins as those of a group of this `run` do.
+fn purpose_in_group<'a>(run: &str, table: &'a str) -> Option<&'a str> {
+    let (nonce, purpose) = table.strip_prefix(&format!("job-{run}-"))?.split_once('/')?;
+    (nonce.len() == 16 && nonce.bytes().all(|byte| byte.is_ascii_hexdigit())).then_some(purpose)
+}
+
 pub fn new_token() -> u64 {
     fastrand::u64(ENDED + 1..)
 }
@@ -160,21 +166,29 @@ impl Run {
             Ok(_) | Err(farline::Error::NoSuchTable(_) | farline::Error::Lost { .. }) => {}
             Err(error) => return Err(error),
         }
-        let (mut tables, prefix) = (client.tables()?, format!("job-{}-", self.name));
+        let mut tables = client.tables()?;
         // A worker may have made a table after another part dropped them all. But a later run of this name keeps its own.
         let namesake = tables.iter().find(|table| table.name() == self.table.name());
         if namesake.is_none_or(|table| table.record(0) == self.table.record(0)) {
-            tables.retain(|table| {
-                table.name().strip_prefix(&prefix).is_some_and(|it| {
-                    it.find('/') == Some(16) && it.bytes().take(16).all(|byte| byte.is_ascii_hexdigit())
-                })
-            });
+            tables.retain(|table| purpose_in_group(&self.name, table.name()).is_some());
             let groups = tables.iter().filter_map(|table| table.name().split('/').next());
             for group in std::collections::BTreeSet::from_iter(groups) {
                 farline_group::Group::remove(client, group)?;
             }
         }
         client.drop_table(&self.table)
+    }
+
+    /// The copies of its tables that a restore has brought back after a salvage. No run can go on from those.
+    /// They have lost their marks, so they are known by their names and fields together.
+    pub fn damaged_copies(client: &mut Client, name: &str) -> farline::Result<Vec<Table>> {
+        let is_own = |table: &Table, copied: &str| match purpose_in_group(name, copied) {
+            Some(purpose) => farline_group::is_unmarked(purpose, table),
+            None => copied == format!("job-{name}/run") && *table.schema() == schema(),
+        };
+        let mut tables = client.tables()?;
+        tables.retain(|table| table.copied_names().any(|copied| is_own(table, copied)));
+        Ok(tables)
     }
 
     pub(crate) fn name(&self) -> &str {
