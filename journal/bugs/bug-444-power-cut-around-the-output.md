@@ -13,8 +13,18 @@ syncs again once it has dropped its tables. That waits for 10 s at most, and the
 **Options.** To sync in every run would add a third of a second to runs of one second that can simply be done again. With one part, a run could instead be begun anew from the changed file,
 which needs no sync. That would be a second rule, and does not help several parts.
 
-**Left.** With `--redo off` there is nothing to wait for, so a cut between two parts' files still leaves one of each day. A restore of a checkpoint from the middle of a run is still refused until the run is discarded, which loses nothing.
+**Without logs** there is nothing to wait for, and the cluster forgets the run. No order of renames can switch files on two machines at once, so the new lines must outlast the cut beside the old ones.
+Each part now syncs a copy of them as `.NAME.new-0`, and only after a barrier does any replace its file. The copy has the checksum of the file that it is to replace, and those of all parts' new files.
+A later `--from` reads the copy in place of that file if any part has one of those new files. That proves that all copies were written. Otherwise the old files are still one result.
+The same holds with logs, if the run is discarded at that point. A second attempt writes `.NAME.new-1`, since a cut in that would otherwise destroy the copy that counts.
 
-**Test.** `the_daily_command_works_after_a_cut_as_it_replaces_its_file_and_as_it_ends`.
+To keep the shared draft would save the copying, but a part that fails removes that, and must, so that a late worker has nothing to rename. To finish the renaming in the next run's first stage would change its `--from`, after which it could not be resumed.
+
+**Left.** Until the command is run again, other programs see one file of each day, as they do with logs. The manifest shows that. A part that had no file before has no copy, so its vertices start as new ones, and so it is if `--from` is a pipe.
+A restore of a checkpoint from the middle of a run is still refused until the run is discarded, which loses nothing.
+
+**Tests.** `the_daily_command_works_after_a_cut_as_it_replaces_its_file_and_as_it_ends`, and `without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from`.
+The second replaces a test that asked for the file of a killed part to be replaced with no process running. A first form of it proved less than it seemed to, since with 30 vertices one part had them all.
 
 **Cost.** Two syncs for the daily command, which took 2.35 s against 1.59 on astro-ph, and one for a named run. While the disks cannot sync, the daily command does not finish.
+A run in parts that replaces its `--from` also reads the old files once more, and writes the new ones twice. Any `--from` takes one more meeting.

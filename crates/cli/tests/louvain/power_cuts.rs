@@ -1,5 +1,6 @@
 //! A run that replaces the result that it has started from outlasts a power cut at that moment, and one just after its end.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::OnceLock;
 
@@ -55,36 +56,72 @@ fn the_daily_command_does_not_wait_for_a_node_that_keeps_no_log() {
     assert_eq!(scene.read("out").lines().count(), 6);
 }
 
-#[test]
-#[ignore = "a known issue: the parts replace their files one by one"]
-fn without_a_log_a_cut_between_two_parts_leaves_the_files_of_one_day() {
-    let (cluster, machines) = Machines::found(false);
-    let scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
-    let earlier = ["ann 5\n", "fay 6\n"];
-    let runs = [0, 1].map(|part| {
-        scene.write(&format!("graph{part}"), super::NAMED);
-        scene.write(&format!("out{part}"), earlier[part]);
-        scene.start_stepped(&format!(
-            "louvain graph{part} --from out{part} --out out{part} --workers 1 --run daily --parts 2 --part {part}"
-        ))
+/// Starts two parts that replace their `--from`, and cuts the power once these of them have done so.
+fn cut_after(scene: &mut Scene, machines: &mut Machines, commands: &[String; 2], replaced: &[usize]) {
+    let lead = |command| {
+        let mut run = scene.start_stepped(command);
+        let held = std::iter::from_fn(|| run.next_report()).find(|it| matches!(it.report, Report::Replacing));
+        (run, held)
+    };
+    let mut parts = std::thread::scope(|scope| {
+        commands.each_ref().map(|it| scope.spawn(move || lead(it))).map(|it| it.join().unwrap())
     });
-    let [(first, held), (second, still_held)] = std::thread::scope(|scope| {
-        let lead = |mut run: super::stepping::Stepped| {
-            scope.spawn(move || {
-                let held = std::iter::from_fn(|| run.next_report())
-                    .find(|it| matches!(it.report, Report::Replacing));
-                (run, held.unwrap())
-            })
-        };
-        runs.map(lead).map(|it| it.join().unwrap())
-    });
-    drop(held);
-    common::wait_until("the first file is replaced", || scene.read("out0") != earlier[0]);
+    for &part in replaced {
+        let file = || scene.sandbox.path(&format!("out/{part}")).metadata().unwrap().ino();
+        let before = file();
+        drop(parts[part].1.take().unwrap());
+        common::wait_until("the file is replaced", || file() != before);
+    }
     machines.cut_power();
-    for mut part in [first.set_free(), second.set_free()] {
+    for (run, _held) in parts {
+        let mut part = run.set_free();
         common::children(&part).into_iter().chain([part.id()]).for_each(|pid| send(pid, Signal::KILL));
         part.wait().unwrap();
     }
-    drop(still_held);
-    assert_ne!(scene.read("out1"), earlier[1], "there is one file of each day");
+    // Without logs, the next cluster knows nothing of the run.
+    (scene.cluster, *machines) = Machines::found(false);
+}
+
+#[test]
+fn without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from() {
+    let (cluster, mut machines) = Machines::found(false);
+    let mut scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
+    std::fs::create_dir(scene.sandbox.path("out")).unwrap();
+    let triangles = |count: usize| {
+        String::from_iter((0..3 * count).map(|it| format!("v{it} v{}\n", it / 3 * 3 + (it + 1) % 3)))
+    };
+    // Each cut is on a day with 2,000 more triangles, which is enough for both parts to have some.
+    // A part is given its own file, or the folder with both.
+    let stories: [(&[&[usize]], _, _); 5] = [
+        (&[&[0]], "out/PART", 6000),
+        (&[&[1]], "out", 6000),
+        (&[&[]], "out/PART", 2),
+        (&[&[0], &[]], "out/PART", 6000),
+        (&[&[0], &[1]], "out/PART", 12_000),
+    ];
+    for (cuts, from, known) in stories {
+        let commands = [0, 1].map(|part| {
+            format!(
+                "louvain graph --from {from} --out out/PART --workers 1 --run daily --parts 2 --part PART"
+            )
+            .replace("PART", &part.to_string())
+        });
+        scene.write("out/0", "v0 5\n");
+        scene.write("out/1", "v29 6\n");
+        for (day, replaced) in cuts.iter().enumerate() {
+            scene.write("graph", &triangles(2000 * (day + 1)));
+            cut_after(&mut scene, &mut machines, &commands, replaced);
+        }
+        for output in commands.map(|it| scene.start(&it)).map(|it| it.wait_with_output().unwrap()) {
+            let said = String::from_utf8_lossy(&output.stderr);
+            let is_whole = said.lines().any(|it| it.starts_with(&format!("{known} vertices start in their")));
+            assert!(output.status.success() && is_whole, "after {cuts:?}: {said}");
+        }
+        let files = ["out/0", "out/1"].map(|it| scene.read(it));
+        assert!(files.iter().all(|it| !it.is_empty()));
+        let lines = files.concat();
+        let found = communities(&lines);
+        assert_eq!((found.len(), found["v0"], found["v29"]), (6000 * cuts.len(), "5", "6"));
+        assert!(["out/.0.new-0", "out/.1.new-0"].iter().all(|it| !scene.sandbox.path(it).exists()));
+    }
 }

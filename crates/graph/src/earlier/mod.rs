@@ -5,6 +5,7 @@
 //! | file | role |
 //! | --- | --- |
 //! | `reading` | from the files to their lines |
+//! | `pending` | the lines that some of the files still lack after a power cut |
 //! | `matching` | from the names in those to the graph's vertices |
 //! | `carrying` | from the numbers to the first labels, and from the last labels to numbers |
 //! | `retired` | the numbers that a result no longer has |
@@ -12,6 +13,7 @@
 
 mod carrying;
 mod matching;
+pub mod pending;
 mod reading;
 pub mod retired;
 mod toll;

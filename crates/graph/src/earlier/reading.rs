@@ -3,9 +3,10 @@
 use anyhow::{Context, Result};
 use farline_files::{Lines, quote};
 
+use super::pending::{self, Pending};
 use crate::Check;
 use crate::crew::Crew;
-use crate::input::{Listing, NameList};
+use crate::input::{Entry, Listing, NameList};
 
 /// One worker's share of the lines.
 #[derive(Default)]
@@ -17,31 +18,50 @@ pub struct Rows {
 
 /// Workers that have files with the same contents take turns at those, so every part may be given the whole result.
 pub fn read(crew: &mut Crew, listings: &[Listing]) -> Result<Rows> {
-    let all = crew.gather(Vec::from_iter(listings.iter().map(|it| it.files.digest)))?;
+    let pending = pending::find(crew, listings)?;
+    let contents = |listing: &Listing| {
+        (listing.files.digest, listing.entries.iter().filter_map(|it| stand_in(&pending, it)).count())
+    };
+    let all = crew.gather(Vec::from_iter(listings.iter().map(contents)))?;
     let mut rows = Rows::default();
     let outcome = listings.iter().try_for_each(|listing| {
-        let count = |all: &[Vec<u64>]| all.iter().filter(|it| it.contains(&listing.files.digest)).count();
-        rows.read(listing, count(&all[..crew.rank]), count(&all), &|| Ok(crew.group.check()?))
+        let own = contents(listing);
+        let count = |all: &[Vec<_>]| all.iter().filter(|it| it.contains(&own)).count();
+        rows.read(listing, &pending, count(&all[..crew.rank]), count(&all), &|| Ok(crew.group.check()?))
     });
     crew.agree(outcome.map(|()| rows))
 }
 
+fn stand_in<'a>(pending: &'a [Pending], entry: &Entry) -> Option<&'a Pending> {
+    pending.iter().rfind(|it| it.result == entry.path())
+}
+
 impl Rows {
     /// With a file for each reader, each takes whole ones.
-    fn read(&mut self, listing: &Listing, place: usize, readers: usize, check: Check) -> Result<()> {
+    fn read(
+        &mut self,
+        listing: &Listing,
+        pending: &[Pending],
+        place: usize,
+        readers: usize,
+        check: Check,
+    ) -> Result<()> {
         let takes_whole = listing.entries.len() >= readers;
         let entries = listing.entries.iter().enumerate().filter(|it| !takes_whole || it.0 % readers == place);
-        for (_, entry) in entries {
-            entry.read(check, |input| {
-                let mut lines = Lines::new(input, entry.name())?;
-                while lines.advance()? {
-                    let line = lines.line();
-                    if takes_whole || line.number as usize % readers == place {
-                        self.add(line.text.trim_ascii_end()).with_context(|| line.place())?;
-                    }
+        let mut take = |mut lines: Lines| {
+            while lines.advance()? {
+                let line = lines.line();
+                if takes_whole || line.number as usize % readers == place {
+                    self.add(line.text.trim_ascii_end()).with_context(|| line.place())?;
                 }
-                Ok(())
-            })?;
+            }
+            Ok(())
+        };
+        for (_, entry) in entries {
+            match stand_in(pending, entry) {
+                Some(copy) => take(copy.lines()?)?,
+                None => entry.read(check, |input| take(Lines::new(input, entry.name())?))?,
+            }
         }
         Ok(())
     }

@@ -69,7 +69,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Check;
 use description::Description;
-pub use files::{Files, Listing};
+pub use files::{Entry, Files, Listing};
 pub use names::{NameList, Names};
 use rows::{Rows, Turns};
 use sample::{Sample, Samples};

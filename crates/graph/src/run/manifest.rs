@@ -27,7 +27,7 @@ pub struct Written {
     path: String,
     lines: u64,
     bytes: u64,
-    blake3: String,
+    pub blake3: String,
 }
 
 impl Written {

@@ -2,7 +2,7 @@
 //! file once every part's draft is on its disk. After a loss the others write theirs again, and the missing lines with them.
 //!
 //! A run that replaces the result that it has started from can be neither begun again nor resumed from an earlier stage.
-//! So no file is replaced until the disks have this one.
+//! So no file is replaced until the disks have this one, and until the parts' lines are [`pending`].
 
 use std::fs::File;
 use std::io::Write;
@@ -18,7 +18,7 @@ use crate::clustering::hierarchy;
 use crate::clustering::owners::Owners;
 use crate::clustering::state::State;
 use crate::crew::Crew;
-use crate::earlier::{self, Earlier, retired};
+use crate::earlier::{self, Earlier, pending, retired};
 use crate::hidden;
 use crate::input::kept;
 
@@ -70,10 +70,15 @@ pub fn write(
     let describe = |draft: &Draft| draft.sync().and_then(|()| Written::of(draft.file(), order, path, lines));
     let own = draft.as_ref().map(describe).transpose().context(CANNOT_WRITE)?;
     let written =
-        Vec::from_iter(crew.gather(own.map(|file| (file, order.has_levels)))?.into_iter().flatten());
+        Vec::from_iter(crew.gather(own.clone().map(|file| (file, order.has_levels)))?.into_iter().flatten());
     manifest::keep(crew, order, &written)?;
+    let replaces_earlier = all.iter().any(|it| it.2);
+    if replaces_earlier && written.len() > 1 {
+        let new = draft.as_ref().and_then(Draft::path).zip(own.as_ref().map(|it| it.blake3.as_str()));
+        pending::leave(crew, path, new, |copy| copy.shared_draft(&series(order), generation))?;
+    }
     if let Some(draft) = draft {
-        if all.iter().any(|it| it.2) {
+        if replaces_earlier {
             // The worker would take that error for another outage, and wait as long again.
             insist(parent, || crew.client.sync_if_logged()).map_err(|error| {
                 anyhow!("--from is not replaced before the cluster's disks have the run: {error}")
@@ -91,6 +96,7 @@ pub fn replace(path: &Path, draft: Draft, first_free: Option<u64>) -> Result<()>
     first_free.into_iter().try_for_each(|number| retired::leave_note(path, number))?;
     hidden::remove(&manifest::beside(path))?;
     draft.publish()?;
+    pending::remove(path);
     if first_free.is_none() {
         retired::remove_note(path);
     }
