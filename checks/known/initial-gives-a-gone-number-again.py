@@ -1,4 +1,4 @@
-"""Bug 511: with `initial=`, the highest community merges, and a day later strangers get its number."""
+"""Bug 511: the highest community merges, the labels are stored, and a day later strangers get its number."""
 
 import itertools
 
@@ -16,7 +16,7 @@ def shows():
     import numpy as np
 
     def find(edges, initial=None):
-        return farline.communities(np.array(edges), initial=initial, workers=1, seed=1).labels
+        return farline.communities(np.array(edges), initial=initial, workers=1, seed=1).labels.tolist()
 
     command("up", "--nodes=3")
     first = find(cliques(0, 12, 20, 24))

@@ -1,6 +1,8 @@
 """`farline.communities`, graphs in Parquet and NumPy files, and the program of docs/tutorial.md."""
 
+import itertools
 import os
+import pickle
 import re
 import subprocess
 import sys
@@ -11,6 +13,7 @@ import networkx
 import numpy as np
 import pandas as pd
 import pytest
+import scipy.sparse
 
 import farline
 from farline._command import PROGRAM
@@ -192,6 +195,28 @@ def test_initial_labels_keep_their_numbers(cluster):
     for flawed in [[0.5], [[1]], [-2]]:
         with pytest.raises(farline.InvalidError, match="initial"):
             farline.communities(edges, initial=flawed, cluster=cluster)
+
+
+def cliques(*bounds):
+    groups = (range(first, end) for first, end in itertools.pairwise(bounds))
+    return np.array([edge for group in groups for edge in itertools.combinations(group, 2)])
+
+
+@pytest.mark.parametrize("keep", [lambda it: it, np.copy, lambda it: pickle.loads(pickle.dumps(it))])
+def test_a_gone_communitys_number_is_not_given_again_on_any_later_day(cluster, keep):
+    def find(edges, initial):
+        return keep(farline.communities(edges, initial=initial, cluster=cluster, workers=1, seed=1).labels)
+
+    first = find(cliques(0, 12, 20, 24), None)
+    merged = find(cliques(0, 12, 24), first)
+    unchanged = find(cliques(0, 12, 24), merged)
+    assert first[-1] == 2 and unchanged.tolist() == [0] * 12 + [1] * 12
+    grown = find(cliques(0, 12, 24, 30), unchanged)
+    assert grown.tolist() == [0] * 12 + [1] * 12 + [3] * 6
+    assert first.dtype.metadata is None and grown.dtype.metadata is None
+    # On a day with no edges the vertices are alone, and those beyond the last have gone.
+    alone = find(scipy.sparse.coo_array((1, 1)), grown)
+    assert find(cliques(1, 4), alone).tolist() == [0, 4, 4, 4]
 
 
 def test_initial_may_know_no_vertex_with_an_edge_and_its_numbers_are_not_given_again(cluster):

@@ -18,6 +18,7 @@ from ._given import unmasked
 from .errors import FailedError, InvalidError
 
 VERTICES_MAX = 2**32 - 1
+NEXT_NUMBER = "farline.next"
 
 
 @dataclass(frozen=True, eq=False)
@@ -51,7 +52,8 @@ def communities(
     a temporary one is started.
 
     `initial` has earlier `labels` to start from, whose communities keep their numbers. A vertex beyond its
-    end, or with the label -1, is new.
+    end, or with the label -1, is new. If the community with the highest number has gone, the dtype of
+    `labels` notes the next number, so that no later call gives that one again. Copies and pickles keep the note.
     """
     if method not in ("leiden", "louvain"):
         raise InvalidError(f'the method must be "leiden" or "louvain", not {method!r}')
@@ -61,7 +63,7 @@ def communities(
         alone = np.arange(count, dtype=np.int64)
         if earlier is not None:
             alone = _with_loners(earlier, first_free, alone[:0], alone[:0])
-        return Communities(alone, alone[np.newaxis], 0.0)
+        return Communities(_with_note(alone, first_free), alone[np.newaxis], 0.0)
     name = None if cluster is None else os.fspath(cluster)
     options = {"resolution": resolution, "seed": seed, "workers": workers, "cluster": name}
     with NO_FORK:
@@ -92,7 +94,7 @@ def communities(
         first_new = int(earlier[known].max(initial=-1)) + 1
         numbers = np.where(numbers < first_new, numbers, numbers - first_new + first_free)
         levels[-1] = _with_loners(earlier, first_free, rows[:, 0], numbers)
-    return Communities(levels[-1], levels, modularity)
+    return Communities(_with_note(levels[-1], first_free), levels, modularity)
 
 
 def _earlier(initial: ArrayLike, count: int) -> tuple[NDArray[np.int64], int]:
@@ -102,7 +104,15 @@ def _earlier(initial: ArrayLike, count: int) -> tuple[NDArray[np.int64], int]:
         raise InvalidError("initial must have an integer for each vertex: its label from 0, or -1 for none")
     labels = np.full(count, -1, np.int64)
     labels[: len(given)] = given[:count]
-    return labels, int(given.astype(np.int64).max(initial=-1)) + 1
+    noted = (given.dtype.metadata or {}).get(NEXT_NUMBER, 0)
+    return labels, max(noted, int(given.astype(np.int64).max(initial=-1)) + 1)
+
+
+def _with_note(labels: NDArray[np.int64], first_free: int) -> NDArray[np.int64]:
+    """As the command's note beside a file, this is there only if the labels do not show where to go on."""
+    if first_free <= labels.max(initial=-1) + 1:
+        return labels
+    return labels.view(np.dtype(np.int64, metadata={NEXT_NUMBER: first_free}))
 
 
 def _known(earlier: NDArray[np.int64], edges: NDArray[Any]) -> NDArray[np.int64]:
