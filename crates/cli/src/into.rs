@@ -61,9 +61,9 @@ impl Target {
         self.client.count_calls_from(Some(self.work.handover()));
         keyed::put(&mut self.client, &self.table, &self.keys, &self.field, &self.rows).map(drop).map_err(
             |error| {
-                let (out, table) = (self.out.display(), self.table.name());
+                let (out, table, reason) = (self.out.display(), self.table.name(), error.into_reason());
                 Error::Partial(format!(
-                    "the communities are in {out}, but not all in table {table:?}: {error:#}"
+                    "the communities are in {out}, but not all in table {table:?}: {reason}"
                 ))
                 .into()
             },

@@ -143,7 +143,8 @@ impl Error {
     }
 
     /// Why a step has failed. What its own words say of that step would be untrue of the whole.
-    pub(crate) fn into_reason(self) -> String {
+    #[doc(hidden)]
+    pub fn into_reason(self) -> String {
         match self {
             Error::TimedOut(reason) | Error::Unknown { reason, .. } => format!("timed out: {reason}"),
             Error::Paused => "this client was paused for too long".into(),
