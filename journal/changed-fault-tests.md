@@ -192,3 +192,6 @@ A reader who had written none of these read every change to an existing test, ri
 Two changes came later. The kept script 22500000256 stalls node 5 in place of node 1, which one of its crashes now happens to hit, so that the stall found no victim.
 A row of the unit test of withdrawn breaks forbids what it had required (bug 503). Another reader found both as strict, and had one row added.
 The new rig `Machines` waits for a first `sync` once it has founded its cluster, since a power cut before the first receipt leaves no log, and failed one of its tests.
+
+Two tests that were expected to fail were replaced with their fixes. That of bug 507 now has more clients, and three kinds of restart. That of bug 444 required a killed part's file to be replaced, which nothing can do.
+It now requires that the next run starts from one whole result. Another reader has yet to check both.
