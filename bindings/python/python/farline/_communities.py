@@ -53,7 +53,7 @@ def communities(
 
     `initial` has earlier `labels` to start from, whose communities keep their numbers. A vertex beyond its
     end, or with the label -1, is new. If the community with the highest number has gone, the dtype of
-    `labels` notes the next number, so that no later call gives that one again. Copies and pickles keep the note.
+    `labels` notes that, so that no later call gives the number again. Copies and pickles keep the note.
     """
     if method not in ("leiden", "louvain"):
         raise InvalidError(f'the method must be "leiden" or "louvain", not {method!r}')
@@ -104,8 +104,8 @@ def _earlier(initial: ArrayLike, count: int) -> tuple[NDArray[np.int64], int]:
         raise InvalidError("initial must have an integer for each vertex: its label from 0, or -1 for none")
     labels = np.full(count, -1, np.int64)
     labels[: len(given)] = given[:count]
-    noted = (given.dtype.metadata or {}).get(NEXT_NUMBER, 0)
-    return labels, max(noted, int(given.astype(np.int64).max(initial=-1)) + 1)
+    notes: dict[str, int] = dict(given.dtype.metadata or {})
+    return labels, max(notes.get(NEXT_NUMBER, 0), int(given.astype(np.int64).max(initial=-1)) + 1)
 
 
 def _with_note(labels: NDArray[np.int64], first_free: int) -> NDArray[np.int64]:
