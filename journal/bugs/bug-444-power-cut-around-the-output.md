@@ -17,10 +17,11 @@ which needs no sync. That would be a second rule, and does not help several part
 Each part now syncs a copy of them as `.NAME.new-0`, and only after a barrier does any replace its file. The copy has the checksum of the file that it is to replace, and those of all parts' new files.
 A later `--from` reads the copy in place of that file if any part has one of those new files. That proves that all copies were written. Otherwise the old files are still one result.
 The same holds with logs, if the run is discarded at that point. A second attempt writes `.NAME.new-1`, since a cut in that would otherwise destroy the copy that counts.
+In a folder, the copy of a part that had no file yet is found too.
 
 To keep the shared draft would save the copying, but a part that fails removes that, and must, so that a late worker has nothing to rename. To finish the renaming in the next run's first stage would change its `--from`, after which it could not be resumed.
 
-**Left.** Until the command is run again, other programs see one file of each day, as they do with logs. The manifest shows that. A part that had no file before has no copy, so its vertices start as new ones, and so it is if `--from` is a pipe.
+**Left.** Until the command is run again, other programs see one file of each day, as they do with logs. The manifest shows that. A `--from` that is a pipe leads to no copy.
 A restore of a checkpoint from the middle of a run is still refused until the run is discarded, which loses nothing.
 
 **Tests.** `the_daily_command_works_after_a_cut_as_it_replaces_its_file_and_as_it_ends`, and `without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from`.

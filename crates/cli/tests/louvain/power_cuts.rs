@@ -91,10 +91,11 @@ fn without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from()
         String::from_iter((0..3 * count).map(|it| format!("v{it} v{}\n", it / 3 * 3 + (it + 1) % 3)))
     };
     // Each cut is on a day with 2,000 more triangles, which is enough for both parts to have some.
-    // A part is given its own file, or the folder with both.
-    let stories: [(&[&[usize]], _, _); 5] = [
+    // A part is given its own file, or the folder with both. With `out/`, part 1 is new, and has no file yet.
+    let stories: [(&[&[usize]], _, _); 6] = [
         (&[&[0]], "out/PART", 6000),
         (&[&[1]], "out", 6000),
+        (&[&[0]], "out/", 6000),
         (&[&[]], "out/PART", 2),
         (&[&[0], &[]], "out/PART", 6000),
         (&[&[0], &[1]], "out/PART", 12_000),
@@ -108,6 +109,10 @@ fn without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from()
         });
         scene.write("out/0", "v0 5\n");
         scene.write("out/1", "v29 6\n");
+        if from == "out/" {
+            scene.write("out/0", "v0 5\nv29 6\n");
+            std::fs::remove_file(scene.sandbox.path("out/1")).unwrap();
+        }
         for (day, replaced) in cuts.iter().enumerate() {
             scene.write("graph", &triangles(2000 * (day + 1)));
             cut_after(&mut scene, &mut machines, &commands, replaced);

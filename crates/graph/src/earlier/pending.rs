@@ -6,9 +6,11 @@
 //!
 //! A copy's first line is a [`Heading`] in JSON. Until the file is replaced, each further attempt takes the next number.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -18,23 +20,29 @@ use serde::{Deserialize, Serialize};
 
 use crate::crew::Crew;
 use crate::hidden;
-use crate::input::Listing;
+use crate::input::{Entry, Listing};
+
+const ENDING: &str = "new-";
 
 /// It has the checksums of files.
 #[derive(Serialize, Deserialize)]
 struct Heading {
-    /// The one that these lines are to replace.
-    replaces: String,
+    /// The one that these lines are to replace, if there is one.
+    replaces: Option<String>,
     /// The new ones of all parts, but for any that an old file has too. So each shows that the replacing has begun.
-    goes_with: Vec<String>,
+    goes_with: BTreeSet<String>,
 }
 
-/// A copy that has been found.
-pub struct Pending {
-    /// The file that it is to replace.
-    pub result: PathBuf,
-    path: PathBuf,
-    heading: Heading,
+/// One part's share of an earlier result.
+pub enum Source<'a> {
+    File(&'a Entry),
+    Copy(PathBuf),
+}
+
+/// A file's place, with the copies that were to take it, oldest first.
+struct Slot<'a> {
+    entry: Option<&'a Entry>,
+    copies: Vec<PathBuf>,
 }
 
 fn checksum(path: &Path) -> Result<String> {
@@ -44,11 +52,11 @@ fn checksum(path: &Path) -> Result<String> {
 }
 
 fn path_of_copy(result: &Path, number: usize) -> PathBuf {
-    hidden::beside(result, &format!("new-{number}"))
+    hidden::beside(result, &format!("{ENDING}{number}"))
 }
 
 fn copies(result: &Path) -> Vec<PathBuf> {
-    let Ok(result) = result.canonicalize() else { return Vec::new() };
+    let result = result.canonicalize().unwrap_or_else(|_| result.into());
     (0..).map(|number| path_of_copy(&result, number)).take_while(|it| it.exists()).collect()
 }
 
@@ -60,11 +68,11 @@ pub fn leave(
     new: Option<(&Path, &str)>,
     draft: impl FnOnce(Destination) -> Result<Draft>,
 ) -> Result<()> {
-    let old = new.filter(|_| result.exists()).map(|_| checksum(result)).transpose()?;
-    let all = crew.gather((old.clone(), new.map(|it| it.1.to_owned())))?;
+    let replaces = new.filter(|_| result.exists()).map(|_| checksum(result)).transpose()?;
+    let all = crew.gather((replaces.clone(), new.map(|it| it.1.to_owned())))?;
     let (before, after): (BTreeSet<_>, BTreeSet<_>) = all.into_iter().unzip();
     let goes_with = after.difference(&before).flatten().cloned().collect();
-    if let Some(((lines, _), replaces)) = new.zip(old) {
+    if let Some((lines, _)) = new {
         let copy = draft(Destination::check(&path_of_copy(result, copies(result).len()))?)?;
         copy.copy_access_of(result);
         copy.file()
@@ -80,38 +88,56 @@ pub fn remove(result: &Path) {
     let _harmless = copies(result).iter().rev().try_for_each(|copy| hidden::remove(copy));
 }
 
-/// The copies that may be read in place of this worker's files. Of several for one file, the last counts.
-/// All workers call this together.
-pub fn find(crew: &mut Crew, listings: &[Listing]) -> Result<Vec<Pending>> {
-    let files = || listings.iter().flat_map(|it| &it.entries).map(|it| it.path());
-    let found = files().flat_map(|file| copies(file).into_iter().map(move |copy| Pending::read(file, copy)));
-    let found = found.collect::<Result<Vec<_>>>();
-    if !crew.reduce(!found.as_ref().is_ok_and(Vec::is_empty), |one, other| one || other)? {
-        return Ok(Vec::new());
+/// What is to be read for each of this worker's `listings`. All workers call this together.
+pub fn sources<'a>(crew: &mut Crew, listings: &'a [Listing]) -> Result<Vec<Vec<Source<'a>>>> {
+    let slots = Vec::from_iter(listings.iter().map(Slot::all));
+    let is_in_doubt = slots.iter().flatten().any(|it| !it.copies.is_empty());
+    let is_in_doubt = crew.reduce(is_in_doubt, |one, other| one || other)?;
+    let entries = listings.iter().flat_map(|it| &it.entries).filter(|_| is_in_doubt);
+    let own = entries.map(|it| Ok((it.path(), checksum(it.path())?))).collect::<Result<BTreeMap<_, _>>>();
+    let (own, mut all) = (crew.agree(own)?, BTreeSet::new());
+    if is_in_doubt {
+        all = crew.reduce(own.values().cloned().collect(), |one, other| &one | &other)?;
     }
-    let (mut found, own) =
-        crew.agree(found.and_then(|found| Ok((found, files().map(checksum).collect::<Result<Vec<_>>>()?))))?;
-    let all = crew.reduce(BTreeSet::from_iter(own.clone()), |one, other| &one | &other)?;
-    found.retain(|Pending { result, heading, .. }| {
-        files().zip(&own).any(|(file, checksum)| file == result && *checksum == heading.replaces)
-            && heading.goes_with.iter().any(|checksum| all.contains(checksum))
-    });
-    Ok(found)
+    let choose = |Slot { entry, copies }: Slot<'a>| {
+        for copy in copies.into_iter().rev() {
+            let (Heading { replaces, goes_with }, _) = open(&copy)?;
+            if replaces.as_ref() == entry.map(|it| &own[it.path()]) && !goes_with.is_disjoint(&all) {
+                return Ok(Some(Source::Copy(copy)));
+            }
+        }
+        Ok(entry.map(Source::File))
+    };
+    let of_listing = |slots: Vec<_>| slots.into_iter().filter_map(|it| choose(it).transpose()).collect();
+    crew.agree(slots.into_iter().map(of_listing).collect())
 }
 
-impl Pending {
-    fn read(result: &Path, path: PathBuf) -> Result<Self> {
-        let (heading, _) = open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self { result: result.into(), path, heading })
+impl<'a> Slot<'a> {
+    fn all(listing: &'a Listing) -> Vec<Self> {
+        let listed = listing.entries.iter().map(|it| Slot { entry: Some(it), copies: copies(it.path()) });
+        let folder = listing.files.path();
+        // A part that has been added has no file in the folder yet.
+        let names = folder.read_dir().into_iter().flatten().flatten().map(|it| it.file_name());
+        let absent = names.filter_map(|name| {
+            let result =
+                name.as_bytes().strip_prefix(b".")?.strip_suffix(format!(".{ENDING}0").as_bytes())?;
+            Some(folder.join(OsStr::from_bytes(result))).filter(|it| !it.exists())
+        });
+        let absent = BTreeSet::from_iter(absent).into_iter();
+        listed.chain(absent.map(|it| Slot { entry: None, copies: copies(&it) })).collect()
     }
+}
 
-    pub fn lines(&self) -> Result<Lines<'_>> {
-        Lines::new(open(&self.path)?.1, &self.path)
-    }
+/// Those that follow the heading.
+pub fn lines(copy: &Path) -> Result<Lines<'_>> {
+    Lines::new(open(copy)?.1, copy)
 }
 
 fn open(copy: &Path) -> Result<(Heading, BufReader<File>)> {
-    let (mut input, mut line) = (BufReader::new(File::open(copy)?), String::new());
-    input.read_line(&mut line)?;
-    Ok((serde_json::from_str(&line)?, input))
+    let read = || {
+        let (mut input, mut line) = (BufReader::new(File::open(copy)?), String::new());
+        input.read_line(&mut line)?;
+        anyhow::Ok((serde_json::from_str(&line)?, input))
+    };
+    read().with_context(|| format!("cannot read {}", copy.display()))
 }

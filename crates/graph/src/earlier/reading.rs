@@ -3,10 +3,10 @@
 use anyhow::{Context, Result};
 use farline_files::{Lines, quote};
 
-use super::pending::{self, Pending};
+use super::pending::{self, Source};
 use crate::Check;
 use crate::crew::Crew;
-use crate::input::{Entry, Listing, NameList};
+use crate::input::{Listing, NameList};
 
 /// One worker's share of the lines.
 #[derive(Default)]
@@ -18,36 +18,22 @@ pub struct Rows {
 
 /// Workers that have files with the same contents take turns at those, so every part may be given the whole result.
 pub fn read(crew: &mut Crew, listings: &[Listing]) -> Result<Rows> {
-    let pending = pending::find(crew, listings)?;
-    let contents = |listing: &Listing| {
-        (listing.files.digest, listing.entries.iter().filter_map(|it| stand_in(&pending, it)).count())
-    };
-    let all = crew.gather(Vec::from_iter(listings.iter().map(contents)))?;
+    let sources = pending::sources(crew, listings)?;
+    let copies = |sources: &Vec<Source>| sources.iter().filter(|it| matches!(it, Source::Copy(_))).count();
+    let own = Vec::from_iter(listings.iter().map(|it| it.files.digest).zip(sources.iter().map(copies)));
+    let all = crew.gather(own.clone())?;
     let mut rows = Rows::default();
-    let outcome = listings.iter().try_for_each(|listing| {
-        let own = contents(listing);
-        let count = |all: &[Vec<_>]| all.iter().filter(|it| it.contains(&own)).count();
-        rows.read(listing, &pending, count(&all[..crew.rank]), count(&all), &|| Ok(crew.group.check()?))
+    let outcome = sources.iter().zip(&own).try_for_each(|(sources, contents)| {
+        let count = |all: &[Vec<_>]| all.iter().filter(|it| it.contains(contents)).count();
+        rows.read(sources, count(&all[..crew.rank]), count(&all), &|| Ok(crew.group.check()?))
     });
     crew.agree(outcome.map(|()| rows))
 }
 
-fn stand_in<'a>(pending: &'a [Pending], entry: &Entry) -> Option<&'a Pending> {
-    pending.iter().rfind(|it| it.result == entry.path())
-}
-
 impl Rows {
     /// With a file for each reader, each takes whole ones.
-    fn read(
-        &mut self,
-        listing: &Listing,
-        pending: &[Pending],
-        place: usize,
-        readers: usize,
-        check: Check,
-    ) -> Result<()> {
-        let takes_whole = listing.entries.len() >= readers;
-        let entries = listing.entries.iter().enumerate().filter(|it| !takes_whole || it.0 % readers == place);
+    fn read(&mut self, sources: &[Source], place: usize, readers: usize, check: Check) -> Result<()> {
+        let takes_whole = sources.len() >= readers;
         let mut take = |mut lines: Lines| {
             while lines.advance()? {
                 let line = lines.line();
@@ -57,10 +43,10 @@ impl Rows {
             }
             Ok(())
         };
-        for (_, entry) in entries {
-            match stand_in(pending, entry) {
-                Some(copy) => take(copy.lines()?)?,
-                None => entry.read(check, |input| take(Lines::new(input, entry.name())?))?,
+        for (_, source) in sources.iter().enumerate().filter(|it| !takes_whole || it.0 % readers == place) {
+            match source {
+                Source::Copy(copy) => take(pending::lines(copy)?)?,
+                Source::File(entry) => entry.read(check, |input| take(Lines::new(input, entry.name())?))?,
             }
         }
         Ok(())

@@ -75,7 +75,9 @@ pub fn write(
     let replaces_earlier = all.iter().any(|it| it.2);
     if replaces_earlier && written.len() > 1 {
         let new = draft.as_ref().and_then(Draft::path).zip(own.as_ref().map(|it| it.blake3.as_str()));
-        pending::leave(crew, path, new, |copy| copy.shared_draft(&series(order), generation))?;
+        pending::leave(crew, path, new.filter(|_| !order.is_streamed), |copy| {
+            copy.shared_draft(&series(order), generation)
+        })?;
     }
     if let Some(draft) = draft {
         if replaces_earlier {
