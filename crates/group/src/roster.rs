@@ -126,7 +126,7 @@ impl Roster {
     }
 
     /// Writes these down, unless somebody else has come first.
-    pub fn settle(&self, client: &Client, plan: &Plan, inputs: Key) -> Result<()> {
+    pub fn settle(&self, client: &mut Client, plan: &Plan, inputs: Key) -> Result<()> {
         let mut update = Update::new();
         update.require(HEAD, self.token, Unequal, SETTLED).set(HEAD, self.token, SETTLED);
         pages::set_value(&mut update, &self.table, PLAN, &(plan, Some(inputs)))?;
@@ -134,7 +134,9 @@ impl Roster {
         match insist(&mut Client::connect(&client.cluster())?, &update) {
             // The caller's client could not answer for that id.
             Err(Error::Unknown { reason, .. }) => Err(Error::Unknown { reason, update: None }),
-            other => other.map(drop),
+            // The new client may be of a later cluster than the caller's, and than this table.
+            Err(error) => self.head(client).and(Err(error)),
+            Ok(_) => Ok(()),
         }
     }
 

@@ -10,7 +10,7 @@ mod machines;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
@@ -47,6 +47,8 @@ struct Lab {
     machines: Machines,
     cluster: LocalCluster,
     sandbox: Sandbox,
+    /// Whether only the first send of each connection is a step.
+    counts_connections: bool,
 }
 
 /// Ends as the command would.
@@ -62,9 +64,13 @@ fn work(call: &str) -> ! {
 }
 
 impl Lab {
+    /// A process that was started as a worker does its work instead.
     fn start() -> Lab {
+        if let Ok(call) = env::var(WORKER_VARIABLE) {
+            work(&call);
+        }
         let (cluster, machines) = Machines::found(true);
-        let lab = Lab { machines, cluster, sandbox: Sandbox::new() };
+        let lab = Lab { machines, cluster, sandbox: Sandbox::new(), counts_connections: false };
         calls::write_files(&lab.sandbox);
         fs::write(lab.sandbox.path("shim.c"), include_str!("stops_at_a_step.c")).unwrap();
         let compile = ["-shared", "-fPIC", "-o", "shim.so", "shim.c"];
@@ -95,6 +101,7 @@ impl Lab {
     /// Returns once the process has stopped before this step, or has ended.
     fn lead_to(&self, command: &mut Command, step: u64) -> (Child, bool) {
         command.env("LD_PRELOAD", self.sandbox.path("shim.so")).env("STEP", step.to_string());
+        command.envs(self.counts_connections.then_some(("FIRST_SENDS", "yes")));
         let mut child = command.stderr(File::create(self.sandbox.path("said")).unwrap()).spawn().unwrap();
         let status = format!("/proc/{}/status", child.id());
         let is_stopped = || fs::read_to_string(&status).is_ok_and(|it| it.contains("T (stopped)"));
@@ -138,9 +145,14 @@ impl Lab {
                 return self.machines.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
             }
             Fault::Stop | Fault::PowerCut => {
-                match fault {
-                    Fault::Stop => _ = succeed(&mut self.command("stop")),
-                    _ => self.machines.cut_power(),
+                if fault == Fault::PowerCut {
+                    self.machines.cut_power();
+                } else if let Output { status, stderr, .. } = self.command("stop").output().unwrap()
+                    && !status.success()
+                {
+                    let said = String::from_utf8_lossy(&stderr);
+                    assert!(said.contains("the cluster has an unfinished restore"), "{said}");
+                    return signal(pid, Signal::CONT);
                 }
                 if wakes_early {
                     signal(pid, Signal::CONT);
@@ -174,7 +186,8 @@ impl Lab {
         };
         match status {
             // A power cut may undo what was not synced.
-            Some(0) => assert!(settle(self) == *done || fault == Fault::PowerCut, "{story}"),
+            Some(0) if fault == Fault::PowerCut => {}
+            Some(0) => assert_eq!(settle(self), *done, "{story}"),
             Some(NOTHING_HAS_CHANGED) => assert_eq!(settle(self), before, "{story}"),
             Some(MAY_HAVE_CHANGED) => {
                 assert!(["nothing was", "did not happen"].iter().all(|it| !story.contains(it)), "{story}");
@@ -190,9 +203,6 @@ impl Lab {
 }
 
 fn strike_each_call(fault: Fault) {
-    if let Ok(call) = env::var(WORKER_VARIABLE) {
-        work(&call);
-    }
     let (mut lab, chosen, mut statuses) = (Lab::start(), env::var(EVERY_STEP_VARIABLE).ok(), Vec::new());
     for deed in CALLS.into_iter().chain(COMMANDS).filter(|it| chosen.as_ref().is_none_or(|own| own == it)) {
         let (steps, done) = lab.rehearse(deed);
@@ -234,4 +244,16 @@ fn by_a_stop() {
 #[test]
 fn by_a_power_cut() {
     strike_each_call(Fault::PowerCut);
+}
+
+/// It makes a second client, which then finds the next cluster.
+#[test]
+fn a_groups_creation_by_a_restart_as_it_connects_again() {
+    let mut lab = Lab { counts_connections: true, ..Lab::start() };
+    let (connections, done) = lab.rehearse("create a group");
+    for fault in [Fault::Stop, Fault::PowerCut] {
+        let statuses =
+            Vec::from_iter((1..=connections).map(|it| lab.try_out("create a group", &done, fault, it)));
+        assert!(statuses.contains(&Some(MAY_HAVE_CHANGED)), "{statuses:?}");
+    }
 }

@@ -1,5 +1,6 @@
 /* Each send of this process is a step, and adds a byte to the file "steps". The process stops just before the step whose
-   number is in STEP. The client makes its system calls itself, so only the kernel can intercept them. */
+   number is in STEP. With FIRST_SENDS, only the first on each descriptor counts. The client makes its system calls
+   itself, so only the kernel can intercept them. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <linux/filter.h>
@@ -14,7 +15,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static int listener, last_step;
+static int listener, last_step, counts_all;
+static char has_sent[1024];
 static sem_t is_listening;
 
 static void *count_steps(void *unused) {
@@ -30,7 +32,10 @@ static void *count_steps(void *unused) {
             continue;
         }
         int is_own = syscall(SYS_tgkill, getpid(), call.pid, 0) == 0;
-        if (is_own && write(steps, ".", 1) == 1 && ++step == last_step) {
+        char *is_known = &has_sent[call.data.args[0] % sizeof has_sent];
+        int is_step = is_own && (counts_all || !*is_known);
+        *is_known |= is_own;
+        if (is_step && write(steps, ".", 1) == 1 && ++step == last_step) {
             raise(SIGSTOP);
         }
         struct seccomp_notif_resp answer = {.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
@@ -49,6 +54,7 @@ __attribute__((constructor)) static void begin(void) {
     struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};
     pthread_t thread;
     last_step = atoi(getenv("STEP"));
+    counts_all = !getenv("FIRST_SENDS");
     unsetenv("LD_PRELOAD");
     sem_init(&is_listening, 0, 0);
     if (pthread_create(&thread, NULL, count_steps, NULL) != 0 || prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0) {
