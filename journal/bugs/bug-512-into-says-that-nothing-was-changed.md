@@ -1,6 +1,6 @@
 # Bug 512: `--into` said that nothing was changed after it had replaced its file
 
-The drawn test of faults at each step found it. An interrupted run had status 4, as it should, but its message ended with "timed out, and nothing was changed".
+The [drawn test of faults at each step](../faults-at-every-step.md) found it. An interrupted run had status 4, as it should, but its message ended with "timed out, and nothing was changed".
 
 **Cause.** The message quoted the error of the last step, whose words are true only of that step.
 

@@ -190,7 +190,9 @@ impl Lab {
             Some(0) => assert_eq!(settle(self), *done, "{story}"),
             Some(NOTHING_HAS_CHANGED) => assert_eq!(settle(self), before, "{story}"),
             Some(MAY_HAVE_CHANGED) => {
-                assert!(["nothing was", "did not happen"].iter().all(|it| !story.contains(it)), "{story}");
+                // What a node says is only of its own step.
+                let own = story.split("failed on node").next().unwrap();
+                assert!(["nothing was", "did not happen"].iter().all(|it| !own.contains(it)), "{story}");
             }
             None if matches!(fault, Fault::Kill | Fault::Interrupt | Fault::Silence) => {}
             _ => panic!("{story}"),
