@@ -200,3 +200,6 @@ The new rig `Machines` waits for a first `sync` once it has founded its cluster,
 | Change | Why its author finds it as strict |
 | --- | --- |
 | `updates_that_wait_in_the_combiner_when_their_writer_is_evicted_happen_once` has a new cluster for each scene, and a writer that moves only in calls. | It has the same faults, checks and limit. A scene in which the updates stay in the combiner now fails it, unless the map has changed or the holder's 0.8 s have passed. It used to be played again in silence. A new story has the same case without a clock, for a first drop and a later one. |
+
+Two tests that were expected to fail were replaced with their fixes. That of bug 507 now has more clients, and three kinds of restart. That of bug 444 required a killed part's file to be replaced, which nothing can do.
+It now requires that the next run starts from one whole result. Another reader has yet to check both.
