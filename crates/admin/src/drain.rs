@@ -1,14 +1,15 @@
-//! Asks a node to drain, finds out whether it does, and makes up for the copies of a checkpoint that leave with it.
+//! Hands a node's checkpoints over, asks it to drain, and finds out whether it does.
 
 use crate::checkpoint::{self, Checkpoint, KEEP, Kind};
-use crate::jobs::Progress;
+use crate::copies::{self, Occasion};
+use crate::jobs::{self, Progress};
 use crate::restore::members::probe;
 use crate::{schedule, uncounted};
-use farline::rpc::Rpc;
+use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Map, Member};
-use farline_protocol::model::ids::Epoch;
-use farline_protocol::model::job::{ALREADY_SCANNING, NO_TABLES};
+use farline_protocol::model::ids::{Epoch, JobId};
+use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_TABLES};
 use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT};
 use farline_protocol::wire::message::{Rejection, Request, Response, Status};
 use std::io::ErrorKind;
@@ -44,6 +45,15 @@ impl Wish {
 }
 
 pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
+    let drained = hand_checkpoints_over(client, address).and_then(|()| ask_to_drain(client, address));
+    if drained.is_err() {
+        jobs::tell(client, std::iter::once((address, Request::Job(JobId(draw_random()), Some(Job::Leave(false))))));
+    }
+    drained
+}
+
+/// The member at this address, if it can be spared, and the map that says so.
+fn dispensable(client: &mut Client, address: SocketAddr) -> Result<(Member, Arc<Map>)> {
     // Whether a member can be spared must be judged by a map that is known to be current.
     client.tables()?;
     let map = Arc::clone(&client.description().map);
@@ -53,6 +63,22 @@ pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
     if let Some(reason) = map.refuses_drain(node.id) {
         return Err(Error::Invalid(reason));
     }
+    Ok((node.clone(), map))
+}
+
+fn hand_checkpoints_over(client: &mut Client, address: SocketAddr) -> Result<()> {
+    let (_, map) = dispensable(client, address)?;
+    let is_asked = |it: &SocketAddr| *it == address || jobs::is_active(&map, *it);
+    let nodes = Vec::from_iter(map.members.iter().map(|it| it.address).filter(is_asked));
+    copies::make_up(client, &nodes, Occasion::Drain(address), &mut |_| {})?.map_or(Ok(()), |shortage| {
+        Err(Error::Failed(format!(
+            "{address} was not drained, since without it {shortage}; mend that, or delete its folder of that checkpoint"
+        )))
+    })
+}
+
+fn ask_to_drain(client: &mut Client, address: SocketAddr) -> Result<()> {
+    let (node, map) = &dispensable(client, address)?;
     client.ask(Some(address), &Request::Drain)?;
     // Others may have been asked at the same moment, and the next map decides between them.
     let (started, mut wish) = (Instant::now(), Wish { stands: true, epoch: map.epoch });
@@ -83,19 +109,16 @@ pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
     }
 }
 
-/// Takes a checkpoint if the members lack a copy of the last one, as they do once a node has left. It counts as scheduled,
-/// so it replaces none that somebody has asked for. `last_before` is the one that the status named before the drain, since
-/// several drains at once may leave no trace of it.
+/// Takes a checkpoint if the members lack a copy of the last one, as they may if that was taken during a drain. It counts as
+/// scheduled, so it replaces none that somebody has asked for.
 pub fn renew_checkpoint(
     client: &mut Client,
-    last_before: Option<&str>,
     mut observe: impl FnMut(Progress),
 ) -> Result<Option<Checkpoint>> {
     let is_due = |client: &mut Client| {
         client.tables()?;
         let listing = uncounted::list(client)?;
-        let last = listing.confirmed().first().copied().max(last_before.and_then(|it| it.parse().ok()));
-        Ok::<_, Error>(last.is_some_and(|last| listing.copies(last) < COPIES))
+        Ok::<_, Error>(listing.confirmed().first().is_some_and(|&last| listing.copies(last) < COPIES))
     };
     while is_due(client)? {
         let taken = schedule::holding(client, &mut observe, |client, observe| {

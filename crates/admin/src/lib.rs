@@ -21,6 +21,7 @@ mod catalogue;
 mod changes;
 mod checkpoint;
 mod checksum;
+mod copies;
 mod damaged;
 #[cfg(feature = "local")]
 mod disks;
@@ -90,8 +91,8 @@ pub trait Admin {
     fn status(&mut self) -> Result<Status>;
 
     /// Has the member at `address` hand its shards over to the others while it goes on serving. It leaves
-    /// the map, and its process ends, when they have them. Its copies of checkpoints do not move, so
-    /// call [`renew_checkpoint`] once it has left.
+    /// the map, and its process ends, when they have them. First it waits until they have fetched its
+    /// copies of checkpoints, which has no deadline while they make progress. It is refused if they cannot.
     fn drain(&mut self, address: SocketAddr) -> Result<()>;
 
     /// Writes one committed state of all tables to the nodes' disks, while updates go on. The state has

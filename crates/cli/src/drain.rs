@@ -63,7 +63,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     "a node was lost meanwhile: {short} shards have fewer than three complete replicas"
                 )));
             }
-            return renew_checkpoint(&mut client, before.checkpoint.last.as_deref());
+            return renew_checkpoint(&mut client);
         };
         // No map calls a drain off, so this one has joined since.
         if !node.draining {
@@ -90,17 +90,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
 }
 
-fn renew_checkpoint(client: &mut Client, last_before: Option<&str>) -> Result<()> {
+fn renew_checkpoint(client: &mut Client) -> Result<()> {
     let started = Instant::now();
     let renewed =
-        farline_admin::renew_checkpoint(client, last_before, progress::observer()).map_err(|error| {
+        farline_admin::renew_checkpoint(client, progress::observer()).map_err(|error| {
             Error::Partial(format!(
                 "keep its --data until you have taken a checkpoint, since none could be taken: {error}"
             ))
         })?;
     renewed.inspect(|it| checkpoint::print(it, started));
-    println!(
-        "its copies of earlier checkpoints have not moved, so keep its --data if you may want one of those"
-    );
     Ok(())
 }

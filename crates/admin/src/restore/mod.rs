@@ -134,6 +134,9 @@ pub(crate) fn replace_tables(
         return Err(Error::Invalid(RestoreCommand::refusal(name)));
     }
     let (cluster, (_, table_changes)) = client.description().metadata_version();
+    // The logs give the old tables up as soon as they have the cut that drops them.
+    let has_tables = !client.description().tables.is_empty();
+    let mut are_copies_due = restore.force && has_tables && logs::may_have_saved(client);
     Reservation::during(client, |client, reservation| {
         // Checking takes long, and a checkpoint that is confirmed meanwhile removes the one before.
         let (sources, reserved) = loop {
@@ -146,8 +149,13 @@ pub(crate) fn replace_tables(
             let reserved = Instant::now();
             state.or(wanted.named).map(|state| reservation.take(client, &nodes, state)).transpose()?;
             match sources::find(client, &nodes, wanted, &restore.from, checked, observe)? {
-                sources if Some(sources.state) == state => break (sources, reserved),
-                sources => checked = Some(sources),
+                sources if Some(sources.state) == state && !are_copies_due => break (sources, reserved),
+                mut sources => {
+                    if Some(sources.state) == state && std::mem::take(&mut are_copies_due) {
+                        sources.make_up_copies(client, &nodes, &restore.from, observe)?;
+                    }
+                    checked = Some(sources);
+                }
             }
         };
         observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
@@ -188,7 +196,8 @@ fn fill(
     load(client, std::mem::take(&mut sources.parts), &passing, observe)?;
     client.command(Command::Restored(sources.state, names))?;
     // Until the logs have the tables, a power cut would bring back half a restore, which must be run again.
-    Ok(Restored { log_holdup: logs::sync(client, observe), ..sources.into() })
+    let shortage = sources.shortage.take().map_or(String::new(), |it| format!("; meanwhile {it}"));
+    Ok(Restored { log_holdup: logs::sync(client, observe).map(|it| it + &shortage), ..sources.into() })
 }
 
 fn load(

@@ -2,6 +2,7 @@
 
 use super::last_stop::{self, Found, names};
 use super::members;
+use crate::copies::{self, Occasion};
 use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
@@ -31,6 +32,22 @@ pub struct Sources {
     pub damage: BTreeSet<String>,
     /// The other confirmed checkpoints.
     pub others: Vec<StateId>,
+    /// Why it is on fewer than three machines, if redo logs are given up for it all the same.
+    pub shortage: Option<String>,
+}
+
+impl Sources {
+    /// P16: the redo logs outlast any two disks, so a checkpoint must too before it takes their place.
+    pub fn make_up_copies(
+        &mut self,
+        client: &mut Client,
+        nodes: &[SocketAddr],
+        from: &[PathBuf],
+        observe: &mut dyn FnMut(Progress),
+    ) -> Result<()> {
+        self.shortage = copies::make_up(client, nodes, Occasion::Restore(self.state, from), observe)?;
+        Ok(())
+    }
 }
 
 /// What is asked for.
@@ -203,6 +220,7 @@ fn find_one(
         parts: by_node(chosen.into_iter(), table),
         damage,
         others,
+        shortage: None,
     })
 }
 

@@ -2,7 +2,7 @@
 
 use farline_admin::Admin;
 
-use crate::common::{calm_map, json, succeed, wait_until};
+use crate::common::{calm_map, json, wait_until};
 use crate::lab::Lab;
 use crate::restoring::restart;
 use crate::trailing::member;
@@ -21,13 +21,6 @@ fn a_checkpoint_does_not_count_on_a_node_that_is_draining() {
     assert!((0..3).all(|node| lab.folders(node).contains(&full)));
     lab.cut_power();
     newcomer.wait().unwrap();
-}
-
-#[test]
-fn a_drain_says_that_checkpoints_stay_behind() {
-    let lab = Lab::new(4);
-    let printed = succeed(&mut lab.farline(&format!("drain {}", member(&lab, 0).address)));
-    assert!(printed.contains("earlier checkpoints have not moved, so keep its --data"), "{printed}");
 }
 
 #[test]

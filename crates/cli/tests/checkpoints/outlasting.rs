@@ -1,12 +1,16 @@
 //! Neither a repair nor drains leave a cluster without the checkpoints that it counts on.
 
+use std::fs;
+use std::net::SocketAddr;
+
+use farline_admin::Admin;
 use farline_admin::local::{LocalCluster, Plan};
 use farline_protocol::map::Opened;
 
 use crate::advice::run;
 use crate::awaiting::amend_the_store;
-use crate::common::{FARLINE, json, wait_until};
-use crate::lab::Lab;
+use crate::common::{FARLINE, calm_map, fail, json, wait_until};
+use crate::lab::{Lab, is_full};
 use crate::marks::kill_all;
 use crate::trailing::member;
 
@@ -43,34 +47,82 @@ fn a_checkpoint_from_before_a_repair_stays_though_the_cluster_had_come_of_it() {
     }
 }
 
-#[test]
-fn the_last_checkpoint_can_be_restored_after_all_holders_of_a_shard_were_drained() {
-    let lab = Lab::new(6);
-    let (asked_for, contents) = (lab.full_checkpoint(), lab.contents());
-    let map = lab.map();
-    let holds = |&node: &usize| map.shards[0].holders.contains(&map.index_of(member(&lab, node).id).unwrap());
-    let (leaving, staying): (Vec<_>, Vec<_>) = (0..6).partition(holds);
-    for node in leaving {
-        run(&lab, &[&format!("drain {}", member(&lab, node).address)]);
-        // A restore in a local cluster would find it.
-        wait_until("its disk has gone", || std::fs::remove_dir_all(lab.disk(node)).is_ok());
-    }
-    let last = json(&mut lab.farline("status"))["checkpoint"]["last"].as_str().unwrap().to_owned();
-    run(&lab, &[&format!("restore --force --checkpoint {last}")]);
-    assert!(lab.contents() == contents);
-    assert!(staying.into_iter().all(|node| lab.folders(node).contains(&asked_for)));
+/// Returns once its disk has gone, which a restore in a local cluster would find.
+fn await_leaving(lab: &Lab, node: usize, address: SocketAddr) {
+    wait_until("it has left", || lab.map().members.iter().all(|it| it.address != address));
+    wait_until("its disk has gone", || fs::remove_dir_all(lab.disk(node)).is_ok());
+}
+
+fn copies(lab: &Lab, checkpoint: &str) -> usize {
+    let listed = farline_admin::checkpoints(&lab.name(), &[]).unwrap().checkpoints;
+    listed.iter().find(|it| it.name == checkpoint).map_or(0, |it| it.copies)
 }
 
 #[test]
-fn drains_at_once_of_all_who_have_the_last_checkpoint_leave_a_new_one() {
-    let lab = Lab::new(3);
-    let first = lab.full_checkpoint();
+fn every_checkpoint_can_be_restored_after_all_holders_of_a_shard_were_drained() {
+    let lab = Lab::new(6);
+    let take = || {
+        let report = lab.with_every_member(|| json(&mut lab.farline("checkpoint --keep 9")), is_full);
+        (report["name"].as_str().unwrap().to_owned(), lab.contents())
+    };
+    let earlier = take();
+    run(&lab, &["update wide 7.balance+=5 8.balance+=-5"]);
+    let later = take();
+    let map = lab.map();
+    let holds = |&node: &usize| map.shards[0].holders.contains(&map.index_of(member(&lab, node).id).unwrap());
+    for node in Vec::from_iter((0..6).filter(holds)) {
+        let address = member(&lab, node).address;
+        lab.client().drain(address).unwrap();
+        await_leaving(&lab, node, address);
+    }
+    for (name, contents) in [earlier, later] {
+        assert_eq!(copies(&lab, &name), 3);
+        run(&lab, &[&format!("restore --force --checkpoint {name}")]);
+        assert!(lab.contents() == contents);
+    }
+}
+
+fn add_nodes(lab: &Lab, count: usize) -> LocalCluster {
+    let members = lab.map().members.len() + count;
     let mut nodes = LocalCluster::attach(FARLINE.as_ref(), lab.name().as_ref(), Plan::default()).unwrap();
-    (0..3).for_each(|_| _ = nodes.add_node().unwrap());
-    wait_until("they have joined", || lab.map().members.len() == 6);
-    let drains = [0, 1, 2].map(|node| format!("drain {}", member(&lab, node).address));
-    for mut drain in drains.map(|it| lab.farline(&it).spawn().unwrap()) {
+    (0..count).for_each(|_| _ = nodes.add_node().unwrap());
+    wait_until("they have joined", || calm_map(&lab.name()).members.len() == members);
+    nodes
+}
+
+#[test]
+fn drains_at_once_of_all_who_have_a_checkpoint_and_of_a_newcomer_leave_it_three_copies() {
+    let lab = Lab::new(3);
+    let (name, contents) = (lab.full_checkpoint(), lab.contents());
+    let _nodes = add_nodes(&lab, 4);
+    let addresses = [0, 1, 2, 3].map(|node| member(&lab, node).address);
+    for mut drain in addresses.map(|it| lab.farline(&format!("drain {it}")).spawn().unwrap()) {
         assert!(drain.wait().unwrap().success());
     }
-    assert!((3..6).all(|node| lab.folders(node).iter().any(|it| *it > first)));
+    addresses.into_iter().enumerate().for_each(|(node, address)| await_leaving(&lab, node, address));
+    assert_eq!(copies(&lab, &name), 3);
+    run(&lab, &[&format!("restore --force --checkpoint {name}")]);
+    assert!(lab.contents() == contents);
+}
+
+#[test]
+fn a_drain_is_refused_while_its_copies_have_nowhere_to_go_and_then_hands_over_only_sound_ones() {
+    let lab = Lab::new(3);
+    let (name, contents) = (lab.full_checkpoint(), lab.contents());
+    let _nodes = add_nodes(&lab, 1);
+    let (obstacle, address) = (lab.disk(3).join(format!("checkpoint-{name}")), member(&lab, 0).address);
+    fs::write(&obstacle, "").unwrap();
+    fail(&mut lab.farline(&format!("drain {address}")), "was not drained");
+    assert!(lab.map().members.iter().all(|it| !it.draining));
+
+    fs::remove_file(obstacle).unwrap();
+    for node in [1, 2] {
+        let mut records = fs::read(lab.file(node, &name, "records")).unwrap();
+        records.iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
+        fs::write(lab.file(node, &name, "records"), records).unwrap();
+    }
+    run(&lab, &[&format!("drain {address}")]);
+    await_leaving(&lab, 0, address);
+    run(&lab, &[&format!("restore --force --checkpoint {name}")]);
+    assert!(lab.contents() == contents);
 }

@@ -3,6 +3,7 @@
 mod advice;
 #[path = "../common/mod.rs"]
 mod common;
+mod copies;
 mod endings;
 #[path = "../../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;

@@ -99,10 +99,15 @@ impl Room {
     }
 
     /// Gives every record this value.
-    pub fn confirm(&self, value: u64) {
+    pub fn load(&self, value: u64) {
         fs::write(self.sandbox.path("t.csv"), "a\n".to_owned() + &format!("{value}\n").repeat(RECORDS))
             .unwrap();
         self.run("load t t.csv");
+    }
+
+    /// The same, and waits until that is on the disks.
+    pub fn confirm(&self, value: u64) {
+        self.load(value);
         calm_map(&self.name());
         self.run("sync");
     }

@@ -37,6 +37,7 @@ pub struct DataDirectory {
     /// Nobody waits for the disk with these locks either.
     marked: Mutex<MarkedCheckpoints>,
     reservations: Mutex<Reservations>,
+    copying: Mutex<()>,
 }
 
 /// For writing a file that only its owner can read. The data directory may be open to others, and a
@@ -65,6 +66,7 @@ impl DataDirectory {
                 newest,
                 marked: Mutex::new(MarkedCheckpoints::read(path)?),
                 reservations: Mutex::default(),
+                copying: Mutex::default(),
             })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
@@ -87,15 +89,24 @@ impl DataDirectory {
         self.reservations.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// One job at a time may add to the folders.
+    pub fn take_turn_to_copy(&self) -> Option<MutexGuard<'_, ()>> {
+        self.copying.try_lock().ok()
+    }
+
     pub fn folder(&self, state: StateId) -> PathBuf {
         self.place.path().join(format!("{PREFIX}{state}"))
     }
 
     /// Makes the folder of a new checkpoint, in the room of any that were never finished.
     pub fn begin(&self, state: StateId) -> Result<PathBuf> {
+        self.remove(|_, folder| is_unfinished(folder))?;
+        self.make_folder(state)
+    }
+
+    pub fn make_folder(&self, state: StateId) -> Result<PathBuf> {
         // No restore could be told of it otherwise.
         real_path(&self.place.path())?;
-        self.remove(|_, folder| !is_confirmed(folder) && !has(folder, MANIFEST))?;
         let folder = self.folder(state);
         DirBuilder::new()
             .mode(0o700)
@@ -244,6 +255,11 @@ fn has(folder: &Path, file: &str) -> bool {
     !fs::symlink_metadata(folder.join(file)).is_err_and(|cause| cause.kind() == ErrorKind::NotFound)
 }
 
+/// Whether it has no records that anybody could use. So it is with one that is missing.
+pub fn is_unfinished(folder: &Path) -> bool {
+    !is_confirmed(folder) && !has(folder, MANIFEST)
+}
+
 pub fn is_confirmed(folder: &Path) -> bool {
     has(folder, CONFIRMED)
 }
@@ -337,6 +353,7 @@ pub fn list(
     mut described: Option<StateId>,
     saving: Option<(JobId, StateId)>,
     present: Option<Present>,
+    is_leaving: bool,
 ) -> Result<JobResult> {
     let has_data = own.is_some();
     let others = directories_among(others)?;
@@ -378,5 +395,5 @@ pub fn list(
         found.iter().filter(|it| present.is_none() && it.confirmed).filter_map(|it| restored::read(&it.path));
     let present = present.or(noted.max_by_key(|it| it.state));
     let level_off = others.iter().find(|it| is_a_level_off(it)).cloned();
-    Ok(JobResult::Listed { level_off, saving, folders: found, directories: others, present, has_data })
+    Ok(JobResult::Listed { level_off, saving, folders: found, directories: others, present, has_data, is_leaving })
 }

@@ -22,6 +22,8 @@ use std::path::Path;
 
 pub const RECORDS: &str = "records";
 pub const MANIFEST: &str = "manifest";
+/// A manifest that replaces another has this name until it is whole.
+pub const MANIFEST_DRAFT: &str = "manifest-draft";
 pub const CONFIRMED: &str = "confirmed";
 /// The mark has this name until it is whole.
 pub const DRAFT: &str = "confirming";
@@ -92,7 +94,7 @@ impl Manifest {
         seal(&postcard::to_stdvec(&format_2::Manifest::from(self)).expect("a manifest is plain data"))
     }
 
-    fn decode(bytes: &[u8]) -> Result<Manifest> {
+    pub fn decode(bytes: &[u8]) -> Result<Manifest> {
         let (sealed, hash) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>().context("it is too short")?;
         ensure!(blake3::hash(sealed) == *hash, "it does not match its checksum");
         let body_in = |format| sealed.strip_prefix(first_line(format).as_bytes());

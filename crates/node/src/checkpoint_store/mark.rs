@@ -28,7 +28,10 @@ pub struct Mark {
 impl Mark {
     /// If it cannot be read, the checkpoint's own last cut may have changed something.
     pub fn read(state: StateId, folder: &Path) -> Mark {
-        let text = std::fs::read_to_string(folder.join(CONFIRMED)).ok();
+        Mark::of_text(state, std::fs::read_to_string(folder.join(CONFIRMED)).ok())
+    }
+
+    pub fn of_text(state: StateId, text: Option<String>) -> Mark {
         match text.filter(|it| it.starts_with(|first: char| first.is_ascii_digit())) {
             Some(text) => Mark::decode(&text),
             None => Mark { last_change: Some(state.cut), ..Mark::decode("") },

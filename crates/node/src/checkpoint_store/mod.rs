@@ -1,8 +1,9 @@
-//! The checkpoint store runs jobs: it saves, finds, checks and loads checkpoints.
+//! The checkpoint store runs jobs: it saves, finds, checks, copies and loads checkpoints.
 //!
 //! Each job has a thread of its own, so the node's thread never waits for a disk. `format` says what
 //! is in the files, and `folders` where they are and when they go. `schedule` says when one is taken unasked.
 
+mod copy;
 mod folders;
 mod format;
 mod format_1;
@@ -43,6 +44,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// The most jobs that run, or are remembered.
 const JOBS_MAX: usize = 64;
+/// How long a node says that it is about to be drained. A command that is killed never takes that back.
+const LEAVING_LEASE: Duration = Duration::from_secs(60);
 
 /// What a job's thread shares with the node's.
 #[derive(Default)]
@@ -94,6 +97,8 @@ pub struct CheckpointStore {
     schedule: Arc<Schedule>,
     /// The newest checkpoint that was on the disk at the start, until the node knows whether that is its cluster's.
     inherited: Option<(StateId, u64)>,
+    /// When it was last told that it is about to be drained.
+    leaving_since: Option<Instant>,
 }
 
 fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
@@ -118,6 +123,7 @@ impl CheckpointStore {
             probe: None,
             schedule,
             inherited,
+            leaving_since: None,
         })
     }
 
@@ -202,7 +208,11 @@ impl CheckpointStore {
             let must_wait =
                 self.data.as_ref().is_some_and(|it| it.reservations().reserve(id, state, Instant::now()));
             return if must_wait { Progress::Running { done_bytes: 0, total_bytes: 0 } } else { done };
+        } else if let Some(Job::Leave(is_leaving)) = job {
+            self.leaving_since = is_leaving.then(Instant::now);
+            return done;
         } else if let Some(job) = job {
+            let is_leaving = self.leaving_since.is_some_and(|it| it.elapsed() < LEAVING_LEASE);
             let schedule = Arc::clone(&self.schedule);
             let (cluster, data) = (self.cluster.name().to_string(), self.data.clone());
             let walker = if let Job::Abandon(scan) = job { self.find(scan).cloned() } else { None };
@@ -223,7 +233,7 @@ impl CheckpointStore {
                             .confirm(state, &Mark { copies, is_scheduled, last_change, ..Mark::default() })?;
                         schedule.timetable().note_checkpoint(Instant::now());
                     }
-                    Job::HoldSchedule | Job::ReleaseSchedule | Job::Reserve(_) => {}
+                    Job::HoldSchedule | Job::ReleaseSchedule | Job::Reserve(_) | Job::Leave(_) => {}
                     Job::NoteNoTables(states) => {
                         data.map(|data| data.note_sequel(Saved::NoTables, |it| states.contains(&it)))
                             .transpose()?;
@@ -235,9 +245,16 @@ impl CheckpointStore {
                     Job::NoteFailure(reason) => schedule.timetable().failure = Some(reason),
                     Job::Withhold(state) => required(data)?.withhold(state)?,
                     Job::List { others, described } => {
-                        return folders::list(data.as_deref(), others, described, saving, present);
+                        return folders::list(data.as_deref(), others, described, saving, present, is_leaving);
                     }
                     Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
+                    Job::Read { folder, name, ranges } => {
+                        return copy::read(&folder, &name, &ranges).map(JobResult::Bytes);
+                    }
+                    Job::Copy { state, unix_milliseconds, sources } => {
+                        let (data, dated) = (required(data)?, (state, unix_milliseconds));
+                        return copy::copy(&cluster, &data, dated, &sources, tracker).map(JobResult::Checked);
+                    }
                     Job::Load { parts, tables } => {
                         if let Some((data, restore)) = data.zip(restored::of(&parts, present)) {
                             data.note_restore(restore);
@@ -255,7 +272,11 @@ impl CheckpointStore {
             return Progress::Over(Err(UNKNOWN_JOB.into()));
         };
         let (done_bytes, total_bytes) = (tracker.done_bytes.load(Relaxed), tracker.total_bytes.load(Relaxed));
-        tracker.result.get().cloned().map_or(Progress::Running { done_bytes, total_bytes }, Progress::Over)
+        let result = tracker.result.get().cloned();
+        if let Some(Ok(JobResult::Bytes(_))) = result {
+            self.jobs.retain(|(known, _)| *known != id);
+        }
+        result.map_or(Progress::Running { done_bytes, total_bytes: total_bytes.max(done_bytes) }, Progress::Over)
     }
 
     /// A command takes several steps, and should wait for such a disk only once.

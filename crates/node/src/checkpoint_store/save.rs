@@ -2,7 +2,7 @@
 
 use super::Tracker;
 use super::folders::{self, DataDirectory};
-use super::format::{BLOCK_BYTES_MAX, Block, ID_BYTES, MANIFEST, Manifest, RECORDS};
+use super::format::{BLOCK_BYTES_MAX, Block, ID_BYTES, MANIFEST, MANIFEST_DRAFT, Manifest, RECORDS};
 use super::pace::Pace;
 use anyhow::{Context, Result};
 use farline::go_together;
@@ -13,8 +13,9 @@ use farline_protocol::model::table::TableSpec;
 use farline_protocol::node::{Scan, Visited};
 use rustix::fs::{Advice, fadvise};
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
 use zerocopy::IntoBytes;
 
 /// About the most that the blocks of other shards than the one being scanned take together. Old versions are handed
@@ -49,21 +50,48 @@ fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
-struct Writer<'a> {
+pub struct Writer<'a> {
     data: &'a DataDirectory,
     records: File,
-    manifest: Manifest,
+    pub manifest: Manifest,
     written_bytes: u64,
     synced_bytes: u64,
 }
 
-impl Writer<'_> {
+impl<'a> Writer<'a> {
+    /// One that adds to the blocks which the `manifest` of a folder lists.
+    pub fn resume(data: &'a DataDirectory, manifest: Manifest) -> Result<Writer<'a>> {
+        let path = data.folder(manifest.state).join(RECORDS);
+        let records = folders::private().create(true).open(&path);
+        let records = records.with_context(|| format!("cannot write {}", path.display()))?;
+        let mut writer = Writer { data, records, manifest, written_bytes: 0, synced_bytes: 0 };
+        writer.truncate(writer.manifest.blocks.len())?;
+        Ok(writer)
+    }
+
+    /// Keeps only so many blocks.
+    pub fn truncate(&mut self, blocks: usize) -> Result<()> {
+        self.manifest.blocks.truncate(blocks);
+        self.written_bytes = self.manifest.blocks.iter().map(|block| u64::from(block.bytes)).sum();
+        self.synced_bytes = self.synced_bytes.min(self.written_bytes);
+        self.records.set_len(self.written_bytes)?;
+        self.records.seek(SeekFrom::Start(self.written_bytes))?;
+        Ok(())
+    }
+
     /// Writes and empties the block that was being filled for the table and shard at `index`.
     fn write(&mut self, index: usize, block: &mut Vec<u8>) -> Result<()> {
         let shards = &self.manifest.contents.shards;
         let (table, shard) = (index / shards.len(), shards[index % shards.len()]);
         let (bytes, hash) = (block.len() as u32, blake3::hash(block).into());
-        self.manifest.blocks.push(Block { table, shard, bytes, hash });
+        self.append(Block { table, shard, bytes, hash }, block)?;
+        block.clear();
+        Ok(())
+    }
+
+    pub fn append(&mut self, entry: Block, block: &[u8]) -> Result<()> {
+        let bytes = entry.bytes;
+        self.manifest.blocks.push(entry);
         if self.data.free_bytes().is_some_and(|free| free < bytes.into()) {
             let reason = "No space left on device, but for a reserve that checkpoints leave to others";
             return Err(io::Error::new(ErrorKind::StorageFull, reason).into());
@@ -73,7 +101,6 @@ impl Writer<'_> {
         if self.written_bytes - self.synced_bytes >= UNSYNCED_BYTES_MAX {
             self.sync()?;
         }
-        block.clear();
         Ok(())
     }
 
@@ -83,6 +110,18 @@ impl Writer<'_> {
         fadvise(&self.records, 0, None, Advice::DontNeed)?;
         self.synced_bytes = self.written_bytes;
         Ok(())
+    }
+
+    /// Makes what it has added count. The time of a manifest tells when its checkpoint was `taken`.
+    pub fn replace_manifest(&mut self, taken: SystemTime) -> Result<()> {
+        let folder = self.data.folder(self.manifest.state);
+        self.sync()?;
+        let mut draft = folders::private().create(true).truncate(true).open(folder.join(MANIFEST_DRAFT))?;
+        draft.write_all(&self.manifest.encode())?;
+        draft.set_modified(taken)?;
+        draft.sync_all()?;
+        std::fs::rename(folder.join(MANIFEST_DRAFT), folder.join(MANIFEST))?;
+        Ok(folders::sync(&folder)?)
     }
 
     fn finish(mut self) -> Result<u64> {

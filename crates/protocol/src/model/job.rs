@@ -9,6 +9,8 @@ use crate::model::table::TableSpec;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
+use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -354,6 +356,36 @@ pub enum Job {
     NoteNoTables(Vec<StateId>),
     /// Report that a checkpoint has failed for this reason, until one is marked.
     NoteFailure(String),
+    /// Say for a while that this node is about to be drained, or say so no more.
+    Leave(bool),
+    /// Add shards to this node's folder of a checkpoint. It ends as a check of the sources does. It copies nothing while
+    /// another copy is under way.
+    Copy {
+        /// The checkpoint.
+        state: StateId,
+        /// See [`Folder::unix_milliseconds`].
+        unix_milliseconds: u64,
+        /// Where the shards are.
+        sources: Vec<Source>,
+    },
+    /// Read up to one block's worth of a file in a checkpoint's folder, as far as that goes. The result is told only once.
+    Read {
+        /// The folder.
+        folder: PathBuf,
+        /// The file.
+        name: String,
+        /// Which bytes.
+        ranges: Vec<Range<u64>>,
+    },
+}
+
+/// Some shards of a checkpoint on another node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Source {
+    /// The node.
+    pub node: SocketAddr,
+    /// The shards.
+    pub part: Part,
 }
 
 impl Job {
@@ -424,9 +456,13 @@ pub enum JobResult {
         present: Option<Present>,
         /// Whether it has a data directory.
         has_data: bool,
+        /// See [`Job::Leave`].
+        is_leaving: bool,
     },
     /// See [`Job::Check`]: the shards that are damaged, and how.
     Checked(Vec<(ShardId, String)>),
+    /// See [`Job::Read`].
+    Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// Sums up one table's records and stamps in one replica.

@@ -1,0 +1,214 @@
+//! Brings a checkpoint back to three copies, before anything is given up that has made up for them.
+//!
+//! A drain takes a disk away, and a forced restore gives the redo logs up. Each first has the nodes that stay fetch what they lack.
+
+use crate::jobs::{self, Progress};
+use crate::restore::members;
+use farline::{Client, Result};
+use farline_protocol::map::{COPIES, Member, machines};
+use farline_protocol::model::ids::ShardId;
+use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, Source, StateId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+/// Which checkpoints are meant.
+#[derive(Clone, Copy)]
+pub(crate) enum Occasion<'a> {
+    /// This one is about to be restored, perhaps from these further directories.
+    Restore(StateId, &'a [PathBuf]),
+    /// All that are confirmed, and of which this node has a part. It is about to leave.
+    Drain(SocketAddr),
+}
+
+/// What a node has said of its disk.
+struct Disk {
+    member: Member,
+    folders: Vec<Folder>,
+    /// Whether its copies count.
+    stays: bool,
+    has_data: bool,
+    saving: Option<StateId>,
+}
+
+impl Disk {
+    fn parts(&self, state: StateId) -> impl Iterator<Item = (&Folder, &Contents)> {
+        let folders = self.folders.iter().filter(move |it| it.state == state);
+        folders.filter_map(|it| Some((it, it.contents.as_ref().ok()?)))
+    }
+
+    fn folders_with(&self, state: StateId, shard: ShardId) -> impl Iterator<Item = &Folder> {
+        self.parts(state).filter(move |(_, it)| it.shards.binary_search(&shard).is_ok()).map(|(it, _)| it)
+    }
+}
+
+/// What has been tried in vain, and why.
+#[derive(Default)]
+struct Setbacks {
+    takers: BTreeMap<SocketAddr, String>,
+    sources: BTreeMap<(SocketAddr, PathBuf, ShardId), String>,
+}
+
+/// What each node is to fetch of one checkpoint.
+#[derive(Default)]
+struct Plan {
+    fetches: BTreeMap<SocketAddr, Vec<Source>>,
+    /// Why some shard that matters stays short all the same.
+    shortage: Option<String>,
+}
+
+/// Has `nodes` copy shards until each is on three machines that stay, or on all if fewer can keep a checkpoint. Returns why
+/// that has not been reached, if it has not.
+pub(crate) fn make_up(
+    client: &mut Client,
+    nodes: &[SocketAddr],
+    occasion: Occasion<'_>,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Option<String>> {
+    let mut setbacks = BTreeMap::<StateId, Setbacks>::new();
+    // It ends only after a look that finds nothing to do, since a node that has taken copies may have begun to leave.
+    'looking: loop {
+        let (disks, mut shortage) = (list(client, nodes, occasion)?, None);
+        for state in concerned(&disks, occasion) {
+            let setbacks = setbacks.entry(state).or_default();
+            let plan = plan(&disks, state, occasion, setbacks);
+            if !plan.fetches.is_empty() {
+                let folders = disks.iter().flat_map(|it| &it.folders);
+                let dated = (state, crate::catalogue::time_of(state, folders));
+                fetch(client, dated, plan.fetches, setbacks, observe)?;
+                continue 'looking;
+            }
+            shortage = shortage.or(plan.shortage.map(|it| format!("checkpoint {state} {it}")));
+        }
+        return Ok(shortage);
+    }
+}
+
+fn list(client: &mut Client, nodes: &[SocketAddr], occasion: Occasion<'_>) -> Result<Vec<Disk>> {
+    // Of two drains at once, the later thus sees the earlier, and counts on no copy that is about to go.
+    if let Occasion::Drain(node) = occasion {
+        jobs::try_jobs(client, "listing", [(node, Job::Leave(true))], &mut |_| {})?;
+    }
+    let mut disks = list_with(client, nodes, Vec::new())?;
+    match occasion {
+        Occasion::Drain(node) => disks.iter_mut().for_each(|it| it.stays &= it.member.address != node),
+        Occasion::Restore(_, []) => {}
+        Occasion::Restore(_, from) => {
+            // A node's own folder is one copy, however many others can read it.
+            let own = BTreeSet::from_iter(disks.iter().flat_map(|it| &it.folders).map(|it| it.path.clone()));
+            let from = from.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
+            let mut further = list_with(client, nodes, from)?;
+            for disk in &mut disks {
+                let found = further.iter_mut().filter(|it| it.member.id == disk.member.id);
+                disk.folders.extend(found.flat_map(|it| it.folders.drain(..)).filter(|it| !own.contains(&it.path)));
+            }
+        }
+    }
+    Ok(disks)
+}
+
+fn list_with(client: &mut Client, nodes: &[SocketAddr], others: Vec<PathBuf>) -> Result<Vec<Disk>> {
+    let lists = nodes.iter().map(|&node| (node, Job::List { others: others.clone(), described: None }));
+    let listed = jobs::try_jobs(client, "listing", lists, &mut |_| {})?.finished;
+    let members = members::answering(client, listed.iter().map(|&(node, _)| node));
+    let disk = |(node, result)| {
+        let JobResult::Listed { folders, has_data, is_leaving, saving, .. } = result else { return None };
+        let member = members.iter().find(|it| it.address == node)?.clone();
+        let stays = !is_leaving && !member.draining;
+        Some(Disk { member, folders, stays, has_data, saving: saving.map(|(_, state)| state) })
+    };
+    Ok(listed.into_iter().filter_map(disk).collect())
+}
+
+/// The newest comes first.
+fn concerned(disks: &[Disk], occasion: Occasion<'_>) -> Vec<StateId> {
+    let leaver = match occasion {
+        Occasion::Restore(state, _) => return vec![state],
+        Occasion::Drain(node) => disks.iter().find(|it| it.member.address == node),
+    };
+    let confirmed = disks.iter().flat_map(|it| &it.folders).filter(|it| it.confirmed).map(|it| it.state);
+    // A disk that cannot be listed may have a part of any.
+    let is_held = |&state: &StateId| leaver.is_none_or(|it| it.folders.iter().any(|it| it.state == state));
+    BTreeSet::from_iter(confirmed).into_iter().rev().filter(is_held).collect()
+}
+
+fn plan(disks: &[Disk], state: StateId, occasion: Occasion<'_>, setbacks: &Setbacks) -> Plan {
+    let keepers = || disks.iter().filter(|it| it.stays && it.has_data);
+    let wanted = machines(keepers().map(|it| &it.member)).clamp(1, COPIES);
+    let shard_count = disks.iter().flat_map(|it| it.parts(state)).map(|(_, it)| it.shard_count).max();
+    // How many shards each has or is to get, and how many it is to give.
+    let held = |disk: &Disk| disk.parts(state).map(|(_, it)| it.shards.len()).sum::<usize>();
+    let mut shares = BTreeMap::from_iter(disks.iter().map(|it| (it.member.address, held(it))));
+    let (mut given, mut plan) = (BTreeMap::<SocketAddr, usize>::new(), Plan::default());
+    for shard in (0..shard_count.unwrap_or(0)).map(ShardId) {
+        let copies = disks.iter().flat_map(|disk| disk.folders_with(state, shard).map(move |it| (disk, it)));
+        let copies = Vec::from_iter(copies);
+        let flaw = |&(disk, folder): &(&Disk, &Folder)| {
+            setbacks.sources.get(&(disk.member.address, folder.path.clone(), shard))
+        };
+        let sound = Vec::from_iter(copies.iter().copied().filter(|it| flaw(it).is_none()));
+        let mut holders = Vec::from_iter(sound.iter().filter(|it| it.0.stays).map(|it| &it.0.member));
+        // A damaged copy is not replaced.
+        let would_add = |holders: &[&Member], disk: &Disk| {
+            holders.iter().all(|it| it.machine != disk.member.machine)
+                && disk.folders_with(state, shard).next().is_none()
+        };
+        while machines(holders.iter().copied()) < wanted {
+            let suits = |it: &&Disk| {
+                would_add(&holders, it)
+                    && it.saving != Some(state)
+                    && !setbacks.takers.contains_key(&it.member.address)
+            };
+            let taker = keepers().filter(suits).min_by_key(|it| shares[&it.member.address]);
+            let source = sound.iter().min_by_key(|it| given.get(&it.0.member.address));
+            let Some((taker, &(giver, folder))) = taker.zip(source) else { break };
+            *shares.entry(taker.member.address).or_default() += 1;
+            *given.entry(giver.member.address).or_default() += 1;
+            holders.push(&taker.member);
+            add(plan.fetches.entry(taker.member.address).or_default(), giver.member.address, folder, shard);
+        }
+        // A drain is not to blame for a shard that its node does not have.
+        let matters = match occasion {
+            Occasion::Restore(..) => true,
+            Occasion::Drain(node) => copies.iter().any(|it| it.0.member.address == node),
+        };
+        let could_have_more = holders.is_empty() || keepers().any(|it| would_add(&holders, it));
+        if matters && machines(holders.iter().copied()) < wanted && could_have_more && plan.shortage.is_none() {
+            let reason = setbacks.takers.values().next().or_else(|| copies.iter().find_map(flaw));
+            let reason = reason.map_or("no further node with --data can take it", String::as_str);
+            plan.shortage = Some(format!("is short of a copy of shard {shard}: {reason}"));
+        }
+    }
+    plan
+}
+
+fn add(sources: &mut Vec<Source>, node: SocketAddr, folder: &Folder, shard: ShardId) {
+    match sources.iter_mut().find(|it| it.node == node && it.part.folder == folder.path) {
+        Some(source) => source.part.shards.push(shard),
+        None => sources
+            .push(Source { node, part: Part { folder: folder.path.clone(), shards: vec![shard], table: None } }),
+    }
+}
+
+fn fetch(
+    client: &mut Client,
+    (state, unix_milliseconds): (StateId, u64),
+    fetches: BTreeMap<SocketAddr, Vec<Source>>,
+    setbacks: &mut Setbacks,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<()> {
+    let job = |(&node, sources): (_, &Vec<_>)| (node, Job::Copy { state, unix_milliseconds, sources: sources.clone() });
+    let results = jobs::try_jobs(client, "copying", fetches.iter().map(job), observe)?;
+    setbacks.takers.extend(results.absent);
+    for (taker, result) in results.finished {
+        let JobResult::Checked(failed) = result else { return Err(jobs::unexpected(result)) };
+        for (shard, reason) in failed {
+            let sources = fetches[&taker].iter().filter(|it| it.part.shards.contains(&shard));
+            let setback = |it: &Source| {
+                ((it.node, it.part.folder.clone(), shard), format!("on node {}, {reason}", it.node))
+            };
+            setbacks.sources.extend(sources.map(setback));
+        }
+    }
+    Ok(())
+}
