@@ -32,6 +32,8 @@ pub struct Recover {
     pub without: Vec<SocketAddr>,
     /// Whether to go on even if the disks lack updates that were durable.
     pub is_forced: bool,
+    /// Whether to go on even if they lack some shards, whose records are then lost.
+    pub is_partial: bool,
     /// Whether to keep no tables.
     pub is_empty: bool,
 }
@@ -135,11 +137,11 @@ pub fn await_comeback(cluster: &str) -> Option<Vec<String>> {
 /// Takes the whole cluster back to the last state that its disks have, and waits until it serves. The members that still
 /// live give up what they have in memory. It is refused while the cluster can go on without that.
 pub fn recover(cluster: &str, recover: Recover, progress: impl FnMut(&str)) -> Result<Recovered> {
-    let Recover { without, is_forced, is_empty } = recover;
+    let Recover { without, is_forced, is_partial, is_empty } = recover;
     carry_out(
         cluster,
         &stored(cluster)?,
-        Order { without, is_forced, is_empty, ..Order::default() },
+        Order { without, is_forced, is_partial, is_empty, ..Order::default() },
         progress,
     )
 }
@@ -153,9 +155,9 @@ pub(crate) fn carry_out(
 ) -> Result<Recovered> {
     let mut client = rpc::open_without_map(cluster)?;
     // A short recovery may be over before it has been asked what it loses.
-    let flags = [("--force", order.is_forced), ("--empty", order.is_empty)];
+    let flags = order.flags();
     let is_offered =
-        |it: &Prospect| flags.iter().all(|&(flag, is)| it.options.iter().any(|it| it == flag) == is);
+        |it: &Prospect| flags.iter().all(|&(is, flag)| it.options.iter().any(|it| it == flag) == is);
     let mut lost = ask(&mut client, first, None).filter(is_offered).and_then(|it| it.recovery_loses);
     let (mut heard_at, mut refused_at, mut has_begun) = (Instant::now(), None, false);
     loop {

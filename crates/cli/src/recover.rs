@@ -16,7 +16,7 @@ use crate::safety::quoted;
 pub struct Arguments {
     #[command(flatten)]
     reporting: Reporting,
-    // These three let a recovery go ahead that the disks cannot prove to be safe. They are unset because only an operator
+    // These four let a recovery go ahead that the disks cannot prove to be safe. They are unset because only an operator
     // knows that a disk is gone for good. Give them when `status` asks for them (journal/coming-back.md).
     /// State that these nodes have ended, and give their disks up. Without any two, nothing is lost that `sync` has confirmed
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve, value_delimiter = ',')]
@@ -24,12 +24,15 @@ pub struct Arguments {
     /// Go back to the last whole state on the disks, even if that is older than one which was durable, or than a checkpoint
     #[arg(long)]
     force: bool,
+    /// As --force, but if the disks have no whole state, keep the shards that they have. The others' records are lost, as in a salvage
+    #[arg(long, conflicts_with = "empty")]
+    partial: bool,
     /// Keep no tables
     #[arg(long)]
     empty: bool,
 }
 
-pub fn run(Arguments { reporting, without, force, empty }: Arguments) -> Result<()> {
+pub fn run(Arguments { reporting, without, force, partial, empty }: Arguments) -> Result<()> {
     let (cluster, mut last) = (reporting.cluster.required()?.to_string(), String::new());
     let progress = |reason: &str| {
         if std::mem::replace(&mut last, reason.into()) != reason {
@@ -37,7 +40,7 @@ pub fn run(Arguments { reporting, without, force, empty }: Arguments) -> Result<
         }
     };
     let recovered =
-        farline_admin::recover(&cluster, Recover { without, is_forced: force, is_empty: empty }, progress)?;
+        farline_admin::recover(&cluster, Recover { without, is_forced: force, is_partial: partial, is_empty: empty }, progress)?;
     reporting.print(&recovered, |Recovered { nodes, tables, lost }| {
         println!("{nodes} nodes are serving, with {tables} tables");
         lost.iter().for_each(|lost| println!("the recovery has lost {lost}"));
@@ -79,8 +82,11 @@ pub fn explain(prospect: &Prospect, cluster: &str) -> String {
             restore(&source)
         )),
         _ if prospect.is_last_resort && (recovery_loses.is_some() || prospect.is_vacant) => {
-            let recovering = recovery_loses.as_ref().filter(|_| later_checkpoint.is_none());
-            let way = recovering.map_or(format!("`{forced}` gives them up"), |loses| format!("`{recover}` goes on, and loses {loses}"));
+            let is_partial = options.iter().any(|it| it == "--partial");
+            let recovering = recovery_loses.as_ref().filter(|_| later_checkpoint.is_none() || is_partial);
+            let recovering = recovering.map(|loses| format!("`{recover}` goes on, and loses {loses}"));
+            let restoring = (recovering.is_none() || later_checkpoint.is_some()).then(|| format!("`{forced}` gives them up"));
+            let way = Vec::from_iter(recovering.into_iter().chain(restoring)).join("; or ");
             Some(format!("the redo logs may be whole, so bring them back; only if they are gone for good, {way}"))
         }
         (Some(loses), Some(_)) => Some(format!(

@@ -269,8 +269,9 @@ impl World {
                 continue;
             }
             let has = |option| prospect.options.iter().any(|it| it == option);
+            // The judges know only whole states, so this operator keeps no part of one.
             let (is_forced, is_empty, lives) =
-                (has("--force"), has("--empty"), prospect.salvage_loses.is_some());
+                (has("--force"), has("--empty") || has("--partial"), prospect.salvage_loses.is_some());
             // A cluster whose `durable` is stuck needs force while members live, though the disks have all that they owe.
             let may_lose = self.darkness().owed.is_none() || lives;
             if (is_whole && self.last_map().cluster == cluster && self.darkness().order.is_none())

@@ -45,8 +45,11 @@ impl World {
     }
 }
 
-/// The last cut that a recovery is said to keep, or none if it is said to lose every table.
+/// The last cut that a recovery is said to keep, or none if it is said to lose every table, or some shards.
 fn kept(loses: &str) -> Option<CutNumber> {
+    if loses.starts_with("the records of ") {
+        return None;
+    }
     let number = |words: &str| words.split([',', ' ']).next()?.parse::<u64>().ok();
     let after = loses.split_once("after cut ").and_then(|(_, rest)| number(rest));
     after.or_else(|| Some(number(loses.split_once("of cuts ")?.1)? - 1)).map(CutNumber)

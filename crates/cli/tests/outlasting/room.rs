@@ -12,7 +12,7 @@ use crate::common::{Sandbox, calm_map, signal, succeed, wait_until};
 use crate::etcd_server::{EtcdServer, free_endpoint};
 
 /// Every shard has some of the table's records.
-const RECORDS: usize = 100_000;
+pub const RECORDS: usize = 100_000;
 
 pub struct Room {
     pub etcd: EtcdServer,

@@ -37,6 +37,11 @@ pub struct Loss {
 }
 
 impl Loss {
+    /// That of every record which a shard has in the tables before `until`.
+    pub(super) fn of_all(shard: ShardId, until: TableId) -> Loss {
+        Loss { from: Position::start_of(shard), until }
+    }
+
     #[inline]
     pub(crate) fn covers(&self, slot: Position) -> bool {
         slot.shard == self.from.shard && slot >= self.from && slot.table < self.until

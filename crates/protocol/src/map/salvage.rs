@@ -126,16 +126,24 @@ impl Map {
         self.losses = self.losses.iter().copied().filter(costs).collect();
     }
 
-    /// The records that count as rescued in this map, to which the losses of the `remains` have been added. Of those it
+    /// Gives up all that these shards have of the tables in `metadata`. Returns the records that still count as rescued.
+    pub(crate) fn give_up_shards(&mut self, shards: &[ShardId], metadata: &Metadata) -> Rescued {
+        let new = Vec::from_iter(shards.iter().map(|&shard| Loss::of_all(shard, metadata.next_table)));
+        self.losses.extend(&new);
+        self.losses.sort_unstable();
+        self.name_rescued(&new, Vec::new(), metadata, self.epoch)
+    }
+
+    /// The records that count as rescued in this map, to which the `new` losses have been added. Of those it
     /// is these `slots` and no others, even if they once were. A loss that they make up for is forgotten.
     pub(crate) fn name_rescued(
         &mut self,
-        remains: &[Remains],
+        new: &[Loss],
         mut slots: Vec<SlotId>,
         metadata: &Metadata,
         epoch: Epoch,
     ) -> Rescued {
-        let is_lost_now = |at: Position| remains.iter().any(|it| it.loss.covers(at));
+        let is_lost_now = |at: Position| new.iter().any(|it| it.covers(at));
         let stays = |&slot: &SlotId| position_of(slot, metadata).is_some_and(|at| !is_lost_now(at));
         slots.extend(metadata.rescued.all().filter(stays));
         // They come in long rising runs, which this sort only has to merge.
@@ -174,7 +182,7 @@ impl Survey<'_> {
                 match partial.max_by_key(|(loss, _)| (loss.from, Reverse(loss.until))) {
                     Some((loss, member)) => (loss, member, StandIn::PartialCopy),
                     None => {
-                        let everything = Loss { from: Position::start_of(shard), until: metadata.next_table };
+                        let everything = Loss::of_all(shard, metadata.next_table);
                         let roomiest = self.roomiest(&mut map, newcomers, shard, metadata.shard_bytes());
                         (everything, roomiest, StandIn::Empty)
                     }

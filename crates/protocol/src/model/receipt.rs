@@ -189,6 +189,14 @@ impl Receipt {
         }
     }
 
+    /// P14: the same after a salvage that has made no cut. A recovery that gives shards up goes by that, so its line shows that
+    /// records of any age may be lost (P15).
+    pub(crate) fn after_salvage(&self) -> Receipt {
+        let earlier = self.earlier.iter().copied().chain([(self.number.history, CutNumber::END)]).collect();
+        let number = ReceiptNumber { history: self.number.history.next(0), ..self.number };
+        Receipt { number, earlier, ..self.clone() }
+    }
+
     /// Whether it names no disk, as where a cluster that keeps no logs begins anew. Nobody needs to have it then.
     pub(crate) fn is_blank(&self) -> bool {
         self.roll.disks().is_empty()

@@ -5,6 +5,8 @@ use crate::model::reach::{CATALOG, Origin};
 use crate::model::receipt::Receipt;
 use crate::model::stock::{Holding, Stock};
 use farline_verbs::rules::Rule;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// The disks that a recovery has found.
@@ -58,6 +60,27 @@ impl<'a> Proof<'a> {
                 return Some(cut);
             }
         }
+    }
+
+    /// P14: where no cut has every shard, the highest of those that have the catalog and the most, and the shards that it lacks.
+    pub fn fullest_cut_up_to(
+        self,
+        last: CutNumber,
+        receipt: &Receipt,
+        shard_count: u16,
+    ) -> Option<((Origin, CutNumber), Vec<ShardId>)> {
+        let fullest = |(origin, kept): (Origin, CutNumber)| {
+            let reaches = Vec::from_iter(self.holdings(origin).flat_map(|it| &it.reaches));
+            let state = |cut: CutNumber| {
+                let found = BTreeSet::from_iter(reaches.iter().filter(|it| it.has(cut)).map(|it| it.shard));
+                let lacking = Vec::from_iter((0..shard_count).map(ShardId).filter(|it| !found.contains(it)));
+                (found.contains(&CATALOG) && found.len() > 1).then_some(((origin, cut), lacking))
+            };
+            let ends = BTreeSet::from_iter(reaches.iter().map(|it| it.last.min(kept).min(last)));
+            Vec::from_iter(ends.into_iter().filter_map(state))
+        };
+        let states = receipt.line().flat_map(fullest);
+        states.max_by_key(|((origin, cut), lacking)| (Reverse(lacking.len()), *cut, origin.history))
     }
 
     fn holdings(self, origin: Origin) -> impl Iterator<Item = &'a Holding> {

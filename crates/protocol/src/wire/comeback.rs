@@ -110,6 +110,8 @@ pub struct Order {
     pub without: Vec<SocketAddr>,
     /// Whether any R will do.
     pub is_forced: bool,
+    /// Whether one will do that lacks some shards, if there is no other. Their records are then lost, as in a salvage.
+    pub is_partial: bool,
     /// Whether no table is to be kept.
     pub is_empty: bool,
     /// If that is for a restore, how many shards this has counted on, and how many bytes of each. The new cluster then has
@@ -117,6 +119,13 @@ pub struct Order {
     pub shards_for_restore: Option<(u16, u64)>,
     /// Whether that is the restore of the last stop, which then needs no command.
     pub resumes_stop: bool,
+}
+
+impl Order {
+    /// Whether it has each of the flags of `farline recover`.
+    pub fn flags(&self) -> [(bool, &'static str); 3] {
+        [(self.is_forced, "--force"), (self.is_partial, "--partial"), (self.is_empty, "--empty")]
+    }
 }
 
 /// How far a recovery has come.

@@ -108,7 +108,7 @@ impl Rescue {
             None => {
                 let (losses, rescued) = self.outcome.get_or_insert_with(|| {
                     let rescued = salvaged.name_rescued(
-                        &self.remains,
+                        &Vec::from_iter(self.remains.iter().map(|it| it.loss)),
                         std::mem::take(&mut self.taken),
                         metadata,
                         epoch,

@@ -32,22 +32,31 @@ impl Findings<'_> {
             Order { without: without.clone(), ..plain.clone() },
             Order { is_forced: true, ..plain.clone() },
             Order { without: without.clone(), is_forced: true, ..plain.clone() },
+            Order { without: without.clone(), is_partial: true, ..plain.clone() },
             Order { without, is_empty: true, ..plain },
         ];
         let way = orders.iter().find_map(|order| Some((order, self.verdict(Some(order)).ok()?)));
-        if let Some((order, _)) = way.as_ref().filter(|(order, _)| order.is_empty)
+        if let Some((order, _)) = way.as_ref().filter(|(order, _)| order.is_empty || order.is_partial)
             && let Err(refusal) =
-                self.verdict(Some(&Order { is_empty: false, is_forced: true, ..(*order).clone() }))
+                self.verdict(Some(&Order { is_empty: false, is_partial: false, is_forced: true, ..(*order).clone() }))
             && !reason.contains(&refusal)
         {
-            reason += &format!("; no order can keep the tables, since {refusal}");
+            reason += &format!("; no order can keep the tables whole, since {refusal}");
         }
         let are_logs_away = !missing.is_empty() || (receipt.is_none() && self.stored.awaits_redo_logs());
         // So many disks may have a confirmed update among themselves.
         let has_log =
             |address| self.candidates().iter().any(|it| self.present[it.0].member.address == address);
         let away = missing.iter().filter(|&&it| !has_log(it)).count();
+        let may_be_elsewhere = |verdict: &Verdict| {
+            let known = || verdict.receipt.contents().chain(self.void(&verdict.receipt));
+            are_logs_away || self.stakes().any(|it| !it.is_among(known()))
+        };
         let is_last_resort = |verdict: &Verdict| match verdict.state {
+            // Only a checkpoint that has more than these logs makes up for them.
+            Some((_, cut)) if !verdict.lost_shards.is_empty() => {
+                may_be_elsewhere(verdict) || self.checkpoint_beyond(&verdict.receipt, Some(cut)).is_none()
+            }
             // A disk that is away, or that has failed to read, may still have what is claimed.
             state
                 if state.map(|it| it.1) < verdict.receipt.claim.cut && verdict.later_checkpoint.is_none() =>
@@ -59,12 +68,7 @@ impl Findings<'_> {
                 let may_have_others = may_have_others && verdict.later_checkpoint.is_none();
                 !verdict.is_proven && (may_have_others || !verdict.outsiders.is_empty())
             }
-            None => {
-                are_logs_away
-                    || self
-                        .stakes()
-                        .any(|it| !it.is_among(verdict.receipt.contents().chain(self.void(&verdict.receipt))))
-            }
+            None => may_be_elsewhere(verdict),
         };
         let any_checkpoint = || self.present.iter().flat_map(|it| &it.checkpoints).map(|it| it.state).max();
         let later_checkpoint = way
@@ -90,6 +94,12 @@ impl Findings<'_> {
         let Some((_, cut)) = verdict.state else { return "every table".into() };
         let last_change = self.living().filter_map(|it| it.life).map(|it| it.last_change).max();
         match last_change.filter(|&last| last > cut) {
+            _ if !verdict.lost_shards.is_empty() => {
+                let (lost, all) = (verdict.lost_shards.len(), verdict.shard_count);
+                format!(
+                    "the records of {lost} of the {all} shards, even those that `sync` has confirmed, and all updates after cut {cut}"
+                )
+            }
             _ if verdict.may_be_outdated => {
                 format!(
                     "all updates after cut {cut}, even any that a later cluster has saved without these logs"
@@ -118,6 +128,6 @@ impl Findings<'_> {
 
 fn options(order: &Order) -> Vec<String> {
     let without = Some(format!("--without {}", list(&order.without).replace(' ', "")));
-    let flags = [(order.is_forced, "--force"), (order.is_empty, "--empty")].into_iter().filter(|it| it.0);
+    let flags = order.flags().into_iter().filter(|it| it.0);
     without.into_iter().filter(|_| !order.without.is_empty()).chain(flags.map(|it| it.1.into())).collect()
 }

@@ -316,8 +316,16 @@ impl Round {
         let mut map = Map::first_with_shards(cluster, epoch, shard_count, self.members.clone());
         (map.history, map.began, map.losses) = (history, history.first_cut(), catalog.facts.losses.clone());
         map.waits_for_all |= stored.map().is_some_and(|old| old.waits_for_all);
+        let mut last = Arc::clone(&verdict.receipt);
+        if !verdict.lost_shards.is_empty() {
+            catalog.rescued = map.give_up_shards(&verdict.lost_shards, &catalog.clone().into_metadata(map.began));
+            (catalog.facts.losses, last) = (map.losses.clone(), last.after_salvage().into());
+        }
         let (owners, found) = findings.witnesses(&verdict.receipt);
         let chains_of = |shard: ShardId| match verdict.state {
+            Some(_) if verdict.lost_shards.binary_search(&shard).is_ok() => {
+                Vec::from_iter(map.indexes().map(|member| (member, None, true)))
+            }
             Some(state) => Vec::from_iter(
                 Proof(&found)
                     .sources(state, shard)
@@ -344,7 +352,7 @@ impl Round {
         })?);
         let kept = verdict.state.map(|(_, cut)| cut);
         let receipt =
-            verdict.receipt.after_recovery((Origin { cluster, history }, epoch), kept, verdict.rolls.clone());
+            last.after_recovery((Origin { cluster, history }, epoch), kept, verdict.rolls.clone());
         let (receipt, origin) =
             (Arc::new(receipt), verdict.state.map(|(origin, _)| origin).unwrap_or_default());
         self.ask_all(muster, |place| {

@@ -3,7 +3,7 @@
 use super::findings::{Findings, is_among, list};
 use crate::map::{COPIES, Map, Member, machines};
 use crate::model::history::History;
-use crate::model::ids::{CutNumber, MemberIndex, NodeId};
+use crate::model::ids::{CutNumber, MemberIndex, NodeId, ShardId};
 use crate::model::job::StateId;
 use crate::model::reach::Origin;
 use crate::model::receipt::{Claim, Enrolled, Receipt, ReceiptNumber, Roll, Stake};
@@ -26,6 +26,8 @@ pub struct Verdict {
     /// R, unless no table is kept.
     pub state: Option<(Origin, CutNumber)>,
     pub shard_count: u16,
+    /// P14: those that no disk has in that state, in rising order.
+    pub lost_shards: Vec<ShardId>,
     /// Whether all that was durable is known to come back.
     pub is_proven: bool,
     /// Whether a later cluster may have done without these logs.
@@ -59,7 +61,8 @@ impl Findings<'_> {
 
     pub fn verdict(&self, order: Option<&Order>) -> Result<Verdict, String> {
         let (is_empty, without) = order.map_or((false, &[][..]), |it| (it.is_empty, &it.without));
-        let is_forced = is_empty || order.is_some_and(|it| it.is_forced);
+        let is_partial = !is_empty && order.is_some_and(|it| it.is_partial);
+        let is_forced = is_empty || is_partial || order.is_some_and(|it| it.is_forced);
         let receipt =
             self.receipt().cloned().or_else(|it| self.blank_receipt().filter(|_| is_empty).ok_or(it))?;
         let (owners, found) = self.witnesses(&receipt);
@@ -81,9 +84,12 @@ impl Findings<'_> {
         let last = self.stored.released_of(receipt.made_in().cluster).filter(|_| is_ancestor);
         let proof = Proof(&found);
         let shard_count = proof.shard_count(&receipt).max(self.shard_count_min);
-        let state = proof
-            .highest_cut_up_to(last.unwrap_or(CutNumber::END), &receipt, shard_count)
-            .filter(|_| !is_empty);
+        let last = last.unwrap_or(CutNumber::END);
+        let whole = proof.highest_cut_up_to(last, &receipt, shard_count).filter(|_| !is_empty);
+        // Logs that have never been whole have nothing that anybody has counted on.
+        let may_lack_shards = is_partial && whole.is_none() && receipt.claim.cut.is_some();
+        let fullest = may_lack_shards.then(|| proof.fullest_cut_up_to(last, &receipt, shard_count)).flatten();
+        let (state, lost_shards) = fullest.map_or((whole, Vec::new()), |(state, lost)| (Some(state), lost));
         let cut = state.map(|(_, cut)| cut);
         if !is_empty {
             self.require_state(&receipt, cut, is_forced)?;
@@ -92,8 +98,11 @@ impl Findings<'_> {
         if !has_majority && !is_empty {
             self.require_all_named(order)?;
         }
+        if !lost_shards.is_empty() {
+            self.require_all_struck(&receipt, &found, without)?;
+        }
         let (checkpoint_beyond, replacement) =
-            (self.checkpoint_beyond(&receipt, cut), self.replacement(&receipt));
+            (self.checkpoint_beyond(&receipt, whole.map(|(_, cut)| cut)), self.replacement(&receipt));
         let may_be_outdated = replacement.is_some() || self.is_passed_over(&found, has_majority);
         if let Some(checkpoint) = checkpoint_beyond.filter(|_| !is_forced) {
             return Err(format!("checkpoint {checkpoint} has later updates than the redo logs"));
@@ -104,7 +113,8 @@ impl Findings<'_> {
             rolls,
             state,
             shard_count,
-            is_proven: has_majority && cut >= receipt.claim.cut && self.stored.displaced.is_empty(),
+            is_proven: has_majority && whole.map(|(_, cut)| cut) >= receipt.claim.cut && self.stored.displaced.is_empty(),
+            lost_shards,
             may_be_outdated,
             later_checkpoint: checkpoint_beyond.or(replacement),
             released: self.released(&receipt, cut),
@@ -170,8 +180,18 @@ impl Findings<'_> {
         }
     }
 
+    /// P14: any disk that has not been found may have the shards that the others lack.
+    fn require_all_struck(&self, receipt: &Receipt, found: &[&Stock], without: &[SocketAddr]) -> Result<(), String> {
+        let mut unnamed = self.missing(&[&receipt.roll, &receipt.former], found);
+        unnamed.retain(|it| !without.contains(it));
+        if unnamed.is_empty() {
+            return Ok(());
+        }
+        Err(format!("the disks at {} may have the shards that are missing", list(&Vec::from_iter(unnamed))))
+    }
+
     /// P16: the last checkpoint that has changes after `cut`. The logs were stuck or off then.
-    fn checkpoint_beyond(&self, receipt: &Receipt, cut: Option<CutNumber>) -> Option<StateId> {
+    pub fn checkpoint_beyond(&self, receipt: &Receipt, cut: Option<CutNumber>) -> Option<StateId> {
         let saved = self.present.iter().flat_map(|it| &it.checkpoints);
         // The state that a recovery has kept is also that of the first cut of its history.
         let (began, kept) = (receipt.number.history.first_cut(), receipt.earlier.last().map(|it| it.1));

@@ -91,9 +91,9 @@ impl Story {
         self.prospect().and_then(|it| it.refusal).expect("it is refused")
     }
 
-    /// Waits for a new cluster, and returns R. Every record must be as it was after that, and must take updates.
+    /// Waits for a new cluster, and returns R.
     #[track_caller]
-    pub fn await_comeback(&mut self) -> CutNumber {
+    pub fn await_new_cluster(&mut self) -> CutNumber {
         let old = self.rig.maps.last().map(|(_, map)| map.cluster);
         self.await_that(15_000, |story| {
             story.rig.configuration.map().is_some_and(|it| Some(it.cluster) != old)
@@ -106,6 +106,13 @@ impl Story {
         let receipt = self.rig.host(sequencer).node.metadata().and_then(|it| it.receipt.clone());
         let (_, kept) = *receipt.expect("it has a receipt").earlier.last().expect("a history has ended");
         self.additions.values_mut().for_each(|cuts| cuts.retain(|&cut| cut <= kept));
+        kept
+    }
+
+    /// The same. Every record must be as it was after R, and must take updates.
+    #[track_caller]
+    pub fn await_comeback(&mut self) -> CutNumber {
+        let (kept, sequencer) = (self.await_new_cluster(), self.rig.witnesses()[0]);
         if self.rig.host(sequencer).node.metadata().is_some_and(|it| !it.tables.is_empty()) {
             self.assert_records();
             self.await_that(8000, |story| !story.is_mending());

@@ -209,24 +209,6 @@ fn no_log_is_given_up_for_a_restore_that_the_new_map_has_no_room_for() {
     assert!(map.indexes().all(|member| replicas(member) <= 52));
 }
 
-/// The supervisors give this order by themselves, for a checkpoint that is short of copies.
-#[test]
-#[ignore = "a known issue: the cluster for the restore keeps nothing"]
-fn the_logs_stay_until_the_checkpoint_that_takes_their_place_is_durable() {
-    let mut story = Story::with_five();
-    story.cut_power_of(&ALL);
-    story.reboot(&[1, 2, 3, 4]);
-    story.await_operator();
-    let logs = story.logs_of(&[1]);
-    story.order(
-        &[],
-        Order { is_empty: true, shards_for_restore: Some((64, 64)), resumes_stop: true, ..Order::default() },
-    );
-    story.await_comeback();
-    story.run(8000);
-    assert!(logs[0].keys().all(|name| story.disks[&1].files.contains_key(name)));
-}
-
 #[test]
 #[ignore = "a known issue: the store remembers 32 clusters"]
 fn a_machine_that_has_been_away_for_many_lives_joins_again() {

@@ -163,7 +163,6 @@ fn a_log_that_has_been_passed_over_is_a_last_resort_unless_most_disks_bear_it_ou
 }
 
 #[test]
-#[ignore = "a known issue: the survivors give their memory up before they load"]
 fn a_recovery_that_loses_a_third_disk_still_leaves_what_the_survivors_had() {
     let mut story = Story::with_five();
     story.cut_power_of(&[1, 2, 3]);
@@ -175,9 +174,55 @@ fn a_recovery_that_loses_a_third_disk_still_leaves_what_the_survivors_had() {
     story.cut_power_of(&[3]);
     story.reboot(&[6]);
     let prospect = story.await_operator();
-    assert!(
-        prospect.salvage_loses.is_some() || prospect.recovery_loses.is_some_and(|it| it != "every table")
-    );
+    assert!(prospect.is_last_resort && prospect.options[1..] == ["--partial"], "{prospect:?}");
+    assert!(prospect.recovery_loses.is_some_and(|it| it.starts_with("the records of ")));
+    story.rig.release();
+    story.order(&[1, 2, 3], Order { is_forced: true, ..Order::default() });
+    assert!(story.await_operator().reason.contains("do not have every shard"));
+
+    let old = story.rig.map().clone();
+    let is_lost = |id: &u64| {
+        let holders = &old.placement(story.table.place(*id).shard()).holders;
+        holders.iter().all(|it| old.members[it.index()].address < crate::member(4).address)
+    };
+    let lost = Vec::from_iter((0..RECORDS).filter(is_lost));
+    assert!(!lost.is_empty());
+    story.order(&[1, 2, 3], Order { is_partial: true, ..Order::default() });
+    assert_comes_back_without(&mut story, &lost);
+    story.await_all_durable();
+    story.cut_power_of(&[4, 5, 6]);
+    story.reboot(&[4, 5, 6]);
+    assert_comes_back_without(&mut story, &lost);
+}
+
+#[track_caller]
+fn assert_comes_back_without(story: &mut Story, lost: &[u64]) {
+    story.await_new_cluster();
+    for id in 0..RECORDS {
+        let (read, added) = (story.rig.read_at(story.table, id..id + 1, None), &story.additions[&(story.table.table, id)]);
+        assert_eq!(read.ok(), (!lost.contains(&id)).then(|| vec![added.len() as u64]), "record {id}");
+    }
+    story.await_that(8000, |story| !story.is_mending());
+    story.add(story.table, (0..RECORDS).filter(|id| !lost.contains(id)));
+}
+
+#[test]
+fn no_shard_is_given_up_while_a_disk_that_may_have_it_is_only_away() {
+    let mut story = Story::on(Rig::with_many_shards_and(7, Settings { redo: Some(roomy()), ..small_steps() }));
+    story.rig.run_until_calm();
+    story.await_all_durable();
+    let map = story.rig.map().clone();
+    let has_first_shard = |&node: &u16| {
+        map.shards[0].replicas().any(|it| map.members[it.index()].address == crate::member(node).address)
+    };
+    let (away, others): (Vec<_>, Vec<_>) = (1..=7).partition(has_first_shard);
+    story.cut_power_of(&Vec::from_iter(1..=7));
+    story.reboot(&others);
+    story.await_operator();
+    story.order(&away[1..], Order { is_partial: true, ..Order::default() });
+    story.await_operator();
+    story.reboot(&away);
+    story.await_comeback();
 }
 
 /// The abandoned line has been through more recoveries, and so has the higher numbers.
