@@ -5,6 +5,7 @@ use super::network::paths::{Paths, REGISTER};
 use super::stage::{Event, Input, Machine, ProcessId, Stage};
 use farline_protocol::map::Configuration;
 use foldhash::HashMap;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A change of map may take four answers, so with slower ones no store could keep the 5 s.
@@ -43,8 +44,13 @@ pub struct ConfigStore {
 impl ConfigStore {
     /// As `farline secret` leaves it. To go back beyond that is to be emptied.
     pub fn for_founding() -> ConfigStore {
-        let (holds, backups) = (Configuration::for_founding(), vec![Configuration::default()]);
-        ConfigStore { holds, backups, ..ConfigStore::default() }
+        let mut store = ConfigStore { backups: vec![Configuration::default()], ..ConfigStore::default() };
+        store.holds = Configuration { permitted_in: store.lives(), ..Configuration::for_founding() };
+        store
+    }
+
+    fn lives(&self) -> BTreeMap<String, String> {
+        [("the register".into(), self.restarts.to_string())].into()
     }
 
     pub fn is_reached(&self, paths: &Paths, from: Machine) -> bool {
@@ -111,7 +117,11 @@ impl ConfigStore {
                 match value.filter(|_| is_reached) {
                     Some(value) if is_current => {
                         stage.diary.add("register: swap made and its answer lost", is_lost.into());
-                        before = self.replace(*value);
+                        // As a node's thread for the store does, just before it swaps.
+                        let has_lapsed =
+                            self.value().lives_needed_for(&value).is_some_and(|it| *it != self.lives());
+                        before =
+                            self.replace(if has_lapsed { self.value().without_permit() } else { *value });
                     }
                     Some(_) => stage.diary.count("register: swap lost to a rival"),
                     None => {}

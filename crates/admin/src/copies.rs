@@ -100,7 +100,8 @@ fn list(client: &mut Client, nodes: &[SocketAddr], occasion: Occasion<'_>) -> Re
             let mut further = list_with(client, nodes, from)?;
             for disk in &mut disks {
                 let found = further.iter_mut().filter(|it| it.member.id == disk.member.id);
-                disk.folders.extend(found.flat_map(|it| it.folders.drain(..)).filter(|it| !own.contains(&it.path)));
+                disk.folders
+                    .extend(found.flat_map(|it| it.folders.drain(..)).filter(|it| !own.contains(&it.path)));
             }
         }
     }
@@ -173,7 +174,8 @@ fn plan(disks: &[Disk], state: StateId, occasion: Occasion<'_>, setbacks: &Setba
             Occasion::Drain(node) => copies.iter().any(|it| it.0.member.address == node),
         };
         let could_have_more = holders.is_empty() || keepers().any(|it| would_add(&holders, it));
-        if matters && machines(holders.iter().copied()) < wanted && could_have_more && plan.shortage.is_none() {
+        if matters && machines(holders.iter().copied()) < wanted && could_have_more && plan.shortage.is_none()
+        {
             let reason = setbacks.takers.values().next().or_else(|| copies.iter().find_map(flaw));
             let reason = reason.map_or("no further node with --data can take it", String::as_str);
             plan.shortage = Some(format!("is short of a copy of shard {shard}: {reason}"));
@@ -185,8 +187,10 @@ fn plan(disks: &[Disk], state: StateId, occasion: Occasion<'_>, setbacks: &Setba
 fn add(sources: &mut Vec<Source>, node: SocketAddr, folder: &Folder, shard: ShardId) {
     match sources.iter_mut().find(|it| it.node == node && it.part.folder == folder.path) {
         Some(source) => source.part.shards.push(shard),
-        None => sources
-            .push(Source { node, part: Part { folder: folder.path.clone(), shards: vec![shard], table: None } }),
+        None => sources.push(Source {
+            node,
+            part: Part { folder: folder.path.clone(), shards: vec![shard], table: None },
+        }),
     }
 }
 
@@ -197,7 +201,9 @@ fn fetch(
     setbacks: &mut Setbacks,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<()> {
-    let job = |(&node, sources): (_, &Vec<_>)| (node, Job::Copy { state, unix_milliseconds, sources: sources.clone() });
+    let job = |(&node, sources): (_, &Vec<_>)| {
+        (node, Job::Copy { state, unix_milliseconds, sources: sources.clone() })
+    };
     let results = jobs::try_jobs(client, "copying", fetches.iter().map(job), observe)?;
     setbacks.takers.extend(results.absent);
     for (taker, result) in results.finished {

@@ -47,7 +47,10 @@ impl Wish {
 pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
     let drained = hand_checkpoints_over(client, address).and_then(|()| ask_to_drain(client, address));
     if drained.is_err() {
-        jobs::tell(client, std::iter::once((address, Request::Job(JobId(draw_random()), Some(Job::Leave(false))))));
+        jobs::tell(
+            client,
+            std::iter::once((address, Request::Job(JobId(draw_random()), Some(Job::Leave(false))))),
+        );
     }
     drained
 }

@@ -92,12 +92,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 fn renew_checkpoint(client: &mut Client) -> Result<()> {
     let started = Instant::now();
-    let renewed =
-        farline_admin::renew_checkpoint(client, progress::observer()).map_err(|error| {
-            Error::Partial(format!(
-                "keep its --data until you have taken a checkpoint, since none could be taken: {error}"
-            ))
-        })?;
+    let renewed = farline_admin::renew_checkpoint(client, progress::observer()).map_err(|error| {
+        Error::Partial(format!(
+            "keep its --data until you have taken a checkpoint, since none could be taken: {error}"
+        ))
+    })?;
     renewed.inspect(|it| checkpoint::print(it, started));
     Ok(())
 }

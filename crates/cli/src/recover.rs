@@ -39,8 +39,11 @@ pub fn run(Arguments { reporting, without, force, partial, empty }: Arguments) -
             eprintln!("{reason}");
         }
     };
-    let recovered =
-        farline_admin::recover(&cluster, Recover { without, is_forced: force, is_partial: partial, is_empty: empty }, progress)?;
+    let recovered = farline_admin::recover(
+        &cluster,
+        Recover { without, is_forced: force, is_partial: partial, is_empty: empty },
+        progress,
+    )?;
     reporting.print(&recovered, |Recovered { nodes, tables, lost }| {
         println!("{nodes} nodes are serving, with {tables} tables");
         lost.iter().for_each(|lost| println!("the recovery has lost {lost}"));

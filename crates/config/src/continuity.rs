@@ -182,6 +182,22 @@ impl Continuity {
     }
 }
 
+impl ConfigStore {
+    /// When each part that answers has begun to run, as far as it tells.
+    pub fn lives(&mut self) -> BTreeMap<String, String> {
+        let (continuity, told) = (Continuity::default(), |(part, (began, _))| Some(part).zip(began));
+        let known = continuity.ask(self, false).map(|mut it| std::mem::take(&mut it.lives.0));
+        known.into_iter().flatten().filter_map(told).collect()
+    }
+
+    /// Whether it has run without a break since it had these [lives](Self::lives), unless none of its parts answers.
+    pub fn has_run_since(&mut self, lives: &BTreeMap<String, String>) -> Option<bool> {
+        let seen = |(part, began): (&String, &String)| (part.clone(), (Some(began.clone()), Instant::now()));
+        let known = Known { lives: Lives(lives.iter().map(seen).collect()), ..Known::default() };
+        Continuity(Mutex::new(known)).check(self).map(|found| found != Break::Found)
+    }
+}
+
 fn life_in(metrics: &str, endpoint: &str) -> Life {
     let line = |name| metrics.lines().find_map(|line| line.strip_prefix(name));
     Life {

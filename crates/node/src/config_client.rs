@@ -1,6 +1,7 @@
 //! Talks to the configuration store on a thread of its own, so that a slow store never holds the node up.
 
 use crate::whereabouts::Whereabouts;
+use anyhow::Context;
 use farline_config::{Break, ConfigStore, Continuity, Version};
 use farline_protocol::map::Configuration;
 use farline_protocol::node::{Node, StoreCheck};
@@ -136,7 +137,15 @@ fn exchange(
     epoch: Option<u32>,
 ) -> anyhow::Result<Configuration> {
     let (mut doubt, version) = (None, last.as_ref().map(|&(version, _)| version));
-    if let Some(value) = value {
+    let mut refusal = None;
+    if let Some(((_, stored), next)) = last.as_ref().zip(value)
+        && let Some(lives) = stored.lives_needed_for(next)
+        && !config_store.has_run_since(lives).context("no member of etcd tells since when it has run")?
+    {
+        tracing::warn!("etcd has been restarted since the secret was made, so no cluster is founded unasked");
+        refusal = Some(stored.without_permit());
+    }
+    if let Some(value) = refusal.as_ref().or(value) {
         match config_store.swap_sealed(version, &value.to_stored()) {
             Ok(Some(new)) => {
                 *last = Some((new, value.clone()));

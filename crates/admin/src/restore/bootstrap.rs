@@ -9,6 +9,7 @@ use farline_protocol::model::ids::Epoch;
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::node::would_take_restore;
 use farline_protocol::wire::message::Rejection;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 pub const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,14 +45,37 @@ pub fn swap(
 }
 
 /// P22: lets the nodes found the first cluster of a new secret. It does nothing if the store knows of any earlier one.
+/// The permit lapses when etcd is restarted, since that may be from a snapshot which has it still.
 pub fn permit_first_cluster(cluster: &ClusterName) -> Result<()> {
+    // The members of the nodes' own etcd come and go with the founders.
+    let mut store = cluster.config_store();
+    let lives = if cluster.is_guarded() {
+        BTreeMap::new()
+    } else {
+        store.read().map(|_| store.lives()).map_err(failed)?
+    };
     let permit = |stored: &mut Configuration| {
-        if stored.stopped.is_none() {
+        if stored.stopped.is_none() && stored.opened.is_none() {
             stored.permit_founding();
+            stored.permitted_in.clone_from(&lives);
         }
         Ok(())
     };
-    Surveyed::Succession(None).amend(&mut cluster.config_store(), &mut false, permit).map(drop)
+    Surveyed::Succession(None).amend(&mut store, &mut false, permit).map(drop)
+}
+
+/// P22: takes back a permit that the store may have only because it has gone back.
+pub fn withdraw_lapsed_permit(store: &mut ConfigStore) -> Result<()> {
+    loop {
+        let (version, stored) = read_configuration(store)?;
+        let is_at_stake = stored.opened.is_none() && !stored.permitted_in.is_empty();
+        if !is_at_stake
+            || store.has_run_since(&stored.permitted_in) == Some(true)
+            || swap(store, version, &stored.without_permit())?
+        {
+            return Ok(());
+        }
+    }
 }
 
 /// P22: lets the nodes found a cluster for a restore, in the place that the `forerunner` has left.

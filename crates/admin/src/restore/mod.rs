@@ -274,6 +274,7 @@ fn serving_cluster(
             Err(error) => return Err(error),
         }
     }
+    bootstrap::withdraw_lapsed_permit(&mut config_store)?;
     let ((_, now), forerunner) = (read_configuration(&mut config_store)?, surveyed::forerunner(&first));
     // A cluster that has come back from the logs has the very tables that the command was meant to give up.
     let is_continued = now.map().is_some_and(|map| map.has_come_back() && !now.is_for_restore)

@@ -20,7 +20,10 @@ fn stuck() -> (Room, Vec<usize>) {
 /// Returns the name of the checkpoint, once the nodes have been started again.
 fn stop_short_of_a_copy(room: &mut Room) -> String {
     let stopped = json(&mut room.farline("stop --checkpoint"));
-    assert!(stopped["checkpoint"]["copies"].as_u64() < Some(3) && stopped["keeps_logs_too"] == true, "{stopped}");
+    assert!(
+        stopped["checkpoint"]["copies"].as_u64() < Some(3) && stopped["keeps_logs_too"] == true,
+        "{stopped}"
+    );
     room.cut_power();
     room.start(0..5);
     wait_until("it asks for an operator", || room.status().contains("has later updates than the redo logs"));
@@ -62,7 +65,9 @@ fn so_does_a_forced_restore_of_a_cluster_that_serves() {
 fn a_start_keeps_the_logs_while_no_disk_takes_that_copy() {
     let (mut room, holders) = stuck();
     let checkpoint = stop_short_of_a_copy(&mut room);
-    let drafts = Vec::from_iter((0..5).map(|it| room.disk(it).join(format!("checkpoint-{checkpoint}/manifest-draft"))));
+    let drafts = Vec::from_iter(
+        (0..5).map(|it| room.disk(it).join(format!("checkpoint-{checkpoint}/manifest-draft"))),
+    );
     drafts.iter().for_each(|draft| fs::create_dir_all(draft.join("obstacle")).unwrap());
     // A folder with no manifest would be cleared away.
     fs::write(drafts[holders[0]].with_file_name("manifest"), "").unwrap();

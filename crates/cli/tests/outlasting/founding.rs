@@ -1,6 +1,8 @@
 //! An etcd that has lost its data is no reason to begin empty, or to go back to an old log.
 
-use crate::common::{self, Sandbox, wait_until};
+use rustix::process::Signal;
+
+use crate::common::{self, Sandbox, signal, wait_until};
 use crate::etcd_server::{EtcdServer, free_endpoint};
 use crate::room::{Room, advice, said};
 
@@ -29,6 +31,39 @@ fn new_nodes_found_no_second_cluster_in_an_emptied_etcd_until_they_are_told_to()
     room.run("restore --empty");
     room.create_table();
     room.assert_has(0);
+}
+
+#[test]
+fn nor_do_they_in_an_etcd_that_has_gone_back_to_before_the_first() {
+    for has_founders in [false, true] {
+        let mut room = Room::empty(3);
+        let early = if has_founders { 2 } else { 0 };
+        room.start(0..early);
+        wait_until("they wait", || room.stored().founders.len() == early);
+        let snapshot = room.etcd.snapshot();
+        room.start(early..3);
+        room.create_table();
+        room.confirm(1);
+        room.nodes.values().for_each(|node| common::stop(node.id()));
+        room.etcd.restore(&snapshot);
+        room.start(3..6);
+        let status = await_refusal(&room);
+        assert!(advice(&status).is_none() && room.stored().map().is_none(), "{status}");
+
+        (0..3).for_each(|node| signal(room.nodes[&node].id(), Signal::CONT));
+        room.await_serving();
+        room.assert_has(1);
+    }
+}
+
+#[test]
+fn an_etcd_that_has_only_been_restarted_since_the_secret_was_made_takes_one_command() {
+    let mut room = Room::empty(3);
+    room.etcd.restart();
+    room.start(0..3);
+    assert!(await_refusal(&room).contains("--empty` founds it"));
+    room.run("restore --empty");
+    room.create_table();
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
+use farline_protocol::map::Configuration;
 use rustix::process::Signal;
 
 use crate::common::{Sandbox, calm_map, signal, succeed, wait_until};
@@ -82,6 +83,11 @@ impl Room {
 
     pub fn status(&self) -> String {
         said(&mut self.farline("status"))
+    }
+
+    pub fn stored(&self) -> Configuration {
+        let (_, bytes) = self.etcd.cluster("lab").config_store().read().unwrap().unwrap();
+        Configuration::from_stored(&bytes).unwrap()
     }
 
     pub fn serves(&self) -> bool {

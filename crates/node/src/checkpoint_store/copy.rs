@@ -117,7 +117,8 @@ impl Remote<'_> {
             };
             let mut rest = &bytes[..];
             for (block, offset) in batch {
-                let sound = rest.split_off(..block.bytes as usize).filter(|it| blake3::hash(it) == block.hash);
+                let sound =
+                    rest.split_off(..block.bytes as usize).filter(|it| blake3::hash(it) == block.hash);
                 let Some(sound) = sound else {
                     let path = self.folder.join(RECORDS);
                     return Ok(Err(anyhow::anyhow!("{} is damaged, from byte {offset}", path.display())));
@@ -160,7 +161,8 @@ pub fn copy(
         for &shard in shards {
             let own = &writer.manifest.contents;
             let Err(place) = own.shards.binary_search(&shard) else { continue };
-            let is_same = (&own.tables, own.shard_count) == (&theirs.contents.tables, theirs.contents.shard_count);
+            let is_same =
+                (&own.tables, own.shard_count) == (&theirs.contents.tables, theirs.contents.shard_count);
             let blocks = writer.manifest.blocks.len();
             let fetched = match is_same && theirs.contents.shards.contains(&shard) {
                 true => remote.fetch(&theirs, shard, writer)?,

@@ -395,5 +395,13 @@ pub fn list(
         found.iter().filter(|it| present.is_none() && it.confirmed).filter_map(|it| restored::read(&it.path));
     let present = present.or(noted.max_by_key(|it| it.state));
     let level_off = others.iter().find(|it| is_a_level_off(it)).cloned();
-    Ok(JobResult::Listed { level_off, saving, folders: found, directories: others, present, has_data, is_leaving })
+    Ok(JobResult::Listed {
+        level_off,
+        saving,
+        folders: found,
+        directories: others,
+        present,
+        has_data,
+        is_leaving,
+    })
 }

@@ -245,7 +245,14 @@ impl CheckpointStore {
                     Job::NoteFailure(reason) => schedule.timetable().failure = Some(reason),
                     Job::Withhold(state) => required(data)?.withhold(state)?,
                     Job::List { others, described } => {
-                        return folders::list(data.as_deref(), others, described, saving, present, is_leaving);
+                        return folders::list(
+                            data.as_deref(),
+                            others,
+                            described,
+                            saving,
+                            present,
+                            is_leaving,
+                        );
                     }
                     Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
                     Job::Read { folder, name, ranges } => {
@@ -276,7 +283,10 @@ impl CheckpointStore {
         if let Some(Ok(JobResult::Bytes(_))) = result {
             self.jobs.retain(|(known, _)| *known != id);
         }
-        result.map_or(Progress::Running { done_bytes, total_bytes: total_bytes.max(done_bytes) }, Progress::Over)
+        result.map_or(
+            Progress::Running { done_bytes, total_bytes: total_bytes.max(done_bytes) },
+            Progress::Over,
+        )
     }
 
     /// A command takes several steps, and should wait for such a disk only once.

@@ -9,6 +9,7 @@ use crate::model::stop::{Bequest, Resumption, Will};
 use crate::model::versions::Versions;
 use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -129,6 +130,9 @@ pub struct Configuration {
     /// P22: whether an empty cluster may be founded. That lasts until one has served.
     #[serde(default)]
     pub may_found: bool,
+    /// P22: when each part of the store had begun to run, if that permit holds only while they run on. A snapshot has it too.
+    #[serde(default)]
+    pub permitted_in: BTreeMap<String, String>,
     /// What the cluster before this one has left, if a stop ended it.
     pub stopped: Option<Bequest>,
     /// What the last attempt at a stop of this cluster would leave.
@@ -179,10 +183,22 @@ impl Configuration {
     /// P22: lets the nodes found an empty cluster, whatever logs were awaited. Those are not released. The founders enter
     /// themselves anew, and the last draws the map.
     pub fn permit_founding(&mut self) {
+        self.permitted_in.clear();
         if self.opened.is_none() && !std::mem::replace(&mut self.may_found, true) {
             self.founders.clear();
             self.stopped.iter_mut().for_each(|it| (it.is_in_log, it.cluster) = (false, None));
         }
+    }
+
+    /// P22: the lives of the store's parts that must have gone on, if the `next` value is to take this one's place.
+    pub fn lives_needed_for(&self, next: &Configuration) -> Option<&BTreeMap<String, String>> {
+        let founds = self.opened.is_none() && next.opened.is_some() && next.is_unused && !next.is_in_doubt;
+        Some(&self.permitted_in).filter(|it| founds && !it.is_empty() && Rule::P22.holds())
+    }
+
+    /// P22: the same in a store that has been started anew, and so may have forgotten that its permit was spent.
+    pub fn without_permit(&self) -> Configuration {
+        Configuration { may_found: false, permitted_in: BTreeMap::new(), ..self.clone() }
     }
 
     /// The same with no map, and with its cluster given up. No log is released for that, and no cluster may be founded.
@@ -190,7 +206,6 @@ impl Configuration {
         Configuration {
             founders: Vec::new(),
             opened: None,
-            may_found: false,
             stopped: None,
             will: None,
             resumption: None,
@@ -198,7 +213,7 @@ impl Configuration {
             is_in_doubt: false,
             returning: Vec::new(),
             history: self.map().map_or(self.history, |map| map.history.max(self.history)),
-            ..self.clone()
+            ..self.without_permit()
         }
     }
 
@@ -226,7 +241,8 @@ impl Configuration {
     /// The same, where no operator has asked for it, since the cluster seems never to have had a table.
     pub(crate) fn cleared_as_unused(&self) -> Configuration {
         let (given_up, stopped) = (self.giving_up(true), self.stopped.clone());
-        Configuration { may_found: true, given_up, stopped, ..self.without_map() }
+        let permitted_in = self.permitted_in.clone();
+        Configuration { may_found: true, permitted_in, given_up, stopped, ..self.without_map() }
     }
 
     /// P22: whether the founders may become a cluster.

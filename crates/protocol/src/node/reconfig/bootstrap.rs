@@ -43,7 +43,7 @@ pub fn record_use(shared: &mut Shared, replica: &mut Replica, store: &mut Config
     if store.known.map().is_none_or(|map| map.cluster != cluster) {
         store.poll(shared, POLL_INTERVAL);
     } else if store.can_swap(shared.now) {
-        store.swap(shared, Configuration { is_unused: false, may_found: false, ..store.known.clone() });
+        store.swap(shared, Configuration { is_unused: false, ..store.known.without_permit() });
     }
 }
 

@@ -37,8 +37,12 @@ impl Findings<'_> {
         ];
         let way = orders.iter().find_map(|order| Some((order, self.verdict(Some(order)).ok()?)));
         if let Some((order, _)) = way.as_ref().filter(|(order, _)| order.is_empty || order.is_partial)
-            && let Err(refusal) =
-                self.verdict(Some(&Order { is_empty: false, is_partial: false, is_forced: true, ..(*order).clone() }))
+            && let Err(refusal) = self.verdict(Some(&Order {
+                is_empty: false,
+                is_partial: false,
+                is_forced: true,
+                ..(*order).clone()
+            }))
             && !reason.contains(&refusal)
         {
             reason += &format!("; no order can keep the tables whole, since {refusal}");

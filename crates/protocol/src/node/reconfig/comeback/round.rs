@@ -318,7 +318,8 @@ impl Round {
         map.waits_for_all |= stored.map().is_some_and(|old| old.waits_for_all);
         let mut last = Arc::clone(&verdict.receipt);
         if !verdict.lost_shards.is_empty() {
-            catalog.rescued = map.give_up_shards(&verdict.lost_shards, &catalog.clone().into_metadata(map.began));
+            catalog.rescued =
+                map.give_up_shards(&verdict.lost_shards, &catalog.clone().into_metadata(map.began));
             (catalog.facts.losses, last) = (map.losses.clone(), last.after_salvage().into());
         }
         let (owners, found) = findings.witnesses(&verdict.receipt);
@@ -351,8 +352,7 @@ impl Round {
             Setback { is_lasting: true, ..reason.into() }
         })?);
         let kept = verdict.state.map(|(_, cut)| cut);
-        let receipt =
-            last.after_recovery((Origin { cluster, history }, epoch), kept, verdict.rolls.clone());
+        let receipt = last.after_recovery((Origin { cluster, history }, epoch), kept, verdict.rolls.clone());
         let (receipt, origin) =
             (Arc::new(receipt), verdict.state.map(|(origin, _)| origin).unwrap_or_default());
         self.ask_all(muster, |place| {

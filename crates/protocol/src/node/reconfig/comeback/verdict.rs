@@ -113,7 +113,9 @@ impl Findings<'_> {
             rolls,
             state,
             shard_count,
-            is_proven: has_majority && whole.map(|(_, cut)| cut) >= receipt.claim.cut && self.stored.displaced.is_empty(),
+            is_proven: has_majority
+                && whole.map(|(_, cut)| cut) >= receipt.claim.cut
+                && self.stored.displaced.is_empty(),
             lost_shards,
             may_be_outdated,
             later_checkpoint: checkpoint_beyond.or(replacement),
@@ -181,7 +183,12 @@ impl Findings<'_> {
     }
 
     /// P14: any disk that has not been found may have the shards that the others lack.
-    fn require_all_struck(&self, receipt: &Receipt, found: &[&Stock], without: &[SocketAddr]) -> Result<(), String> {
+    fn require_all_struck(
+        &self,
+        receipt: &Receipt,
+        found: &[&Stock],
+        without: &[SocketAddr],
+    ) -> Result<(), String> {
         let mut unnamed = self.missing(&[&receipt.roll, &receipt.former], found);
         unnamed.retain(|it| !without.contains(it));
         if unnamed.is_empty() {

@@ -199,7 +199,8 @@ fn a_recovery_that_loses_a_third_disk_still_leaves_what_the_survivors_had() {
 fn assert_comes_back_without(story: &mut Story, lost: &[u64]) {
     story.await_new_cluster();
     for id in 0..RECORDS {
-        let (read, added) = (story.rig.read_at(story.table, id..id + 1, None), &story.additions[&(story.table.table, id)]);
+        let (read, added) =
+            (story.rig.read_at(story.table, id..id + 1, None), &story.additions[&(story.table.table, id)]);
         assert_eq!(read.ok(), (!lost.contains(&id)).then(|| vec![added.len() as u64]), "record {id}");
     }
     story.await_that(8000, |story| !story.is_mending());
@@ -208,7 +209,8 @@ fn assert_comes_back_without(story: &mut Story, lost: &[u64]) {
 
 #[test]
 fn no_shard_is_given_up_while_a_disk_that_may_have_it_is_only_away() {
-    let mut story = Story::on(Rig::with_many_shards_and(7, Settings { redo: Some(roomy()), ..small_steps() }));
+    let mut story =
+        Story::on(Rig::with_many_shards_and(7, Settings { redo: Some(roomy()), ..small_steps() }));
     story.rig.run_until_calm();
     story.await_all_durable();
     let map = story.rig.map().clone();
