@@ -192,3 +192,12 @@ A reader who had written none of these read every change to an existing test, ri
 Two changes came later. The kept script 22500000256 stalls node 5 in place of node 1, which one of its crashes now happens to hit, so that the stall found no victim.
 A row of the unit test of withdrawn breaks forbids what it had required (bug 503). Another reader found both as strict, and had one row added.
 The new rig `Machines` waits for a first `sync` once it has founded its cluster, since a power cut before the first receipt leaves no log, and failed one of its tests.
+
+## Checkpoints that move, and recoveries of a part
+
+| Change | Why it is as strict |
+|---|---|
+| The story `the_logs_stay_until_the_checkpoint…`, which was expected to fail, has gone. | It required one way of fixing bug 481. Three tests on real processes require that nothing is lost. |
+| Two tests of drains required a new checkpoint, and one required a warning. | Their successors restore the checkpoints from before the drains, and count three copies. So does the audit's `restore_after_drains`, which had required a refusal. |
+| The simulator's operator gives `--empty` where `--partial` is offered, and its judge takes that offer for the loss of all. | Both ask what they did of `--empty`, which was offered there before. |
+| The simulated store lets a first permit lapse when it is restored. | A node's host does so now, by the same function. |

@@ -40,7 +40,7 @@ No stored format changed. Every new field is optional, and the logs and stops of
 - An order must name every absent member only where there is no majority. With one, the names prove nothing more.
 - A node whose label is unread joins if it is needed, or after 5 s, and its disk stays untouched. Keeping it out let one hung disk stop updates.
 - The note of the last log is written only once a `--data` has had two places for one. Otherwise every temporary cluster left a file behind.
-- Keeping the old logs until a restore is durable was not built ([bug 481](bugs/bug-481-logs-go-before-the-restore-is-durable.md)).
+- Keeping the old logs until a restore is durable was not built. [Its checkpoint is copied instead](copying-checkpoints.md).
 - An earlier build's map is read as a stop into the logs. Otherwise an upgrade during a power cut needed etcd to be emptied by hand. Only a recovery writes over that map, since its nodes may still run.
 
 ## Wrong guesses

@@ -714,13 +714,13 @@ def restore_after_drains():
         lab.must("checkpoint")
         gone, earlier = lab.map().holders[5], last_in(lab.folder)
         for number in gone:
-            expect("--data" in lab.must("drain", lab.address(number)) and lab.nodes.pop(number).wait(30) == 0, "a drain did not warn, or its node did not end well")
+            lab.must("drain", lab.address(number))
+            expect(lab.nodes.pop(number).wait(30) == 0, "a drained node did not end well")
         power_cut(lab, list(lab.nodes))
-        expect((answer := lab.run("restore", earlier, "--nodes", 3))[0] in (1, 4) and "no good copy" in answer[1], "with a shard on no disk:", answer)
-        expect((answer := lab.run("restore", earlier, "--nodes", 3, "--from", f"{lab.folder}/data-{gone[0]}"))[0] == 0, answer)
+        expect((answer := lab.run("restore", earlier, "--nodes", 3))[0] == 0, answer)
         with farline.Client(lab.cluster) as client:
             expect((client.export(client.open_table("t")) == numbered(20_000)).all(), "the restored records are wrong")
-    return "after three drains a restore was refused, and with --from and one drained node's directory it was right"
+    return "after three drains the earlier checkpoint was restored from the other nodes' disks"
 
 
 @check("D91")

@@ -13,3 +13,4 @@ Found by a tester of disks.
 **Cost.** A node that is killed in that moment leaves an empty file, until the next one at its address writes a note. Without `/dev/shm`, the thread touches the disk as before.
 
 **Left.** Under a quota the log still leaves etcd no room, since `statvfs` shows none. Two ways were thought through, and neither was built. To shrink the room after `QuotaExceeded` comes too late if etcd is the first to meet the limit, and nothing says when the quota is raised. To probe with `fallocate` takes etcd's room itself for a moment.
+A file of ballast fails in the same way as the first, since only the log would free it. And the probes of five nodes in one home would refuse each other.

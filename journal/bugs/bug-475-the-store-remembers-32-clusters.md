@@ -1,11 +1,14 @@
 # Bug 475: the store remembers only 32 clusters
 
-Found by two testers of acc21263, on real processes. It is open, and loses nothing.
+Found by two testers of acc21263, on real processes. It lost nothing.
 
-**How it showed.** A machine that was off for 33 starts of its cluster stays out until its log is emptied. A snapshot of etcd from 34 starts ago counts as a rival, so that new clients get no answer until `repair --keep`.
+**How it showed.** A machine that was off for 33 starts of its cluster stayed out until its log was emptied. A snapshot of etcd from 34 starts ago counts as a rival, so that new clients get no answer until `repair --keep`.
 
 **Cause.** Each start from the logs founds a cluster, and `ANCESTORS_MAX` cuts the list of those given up. The receipt has the whole line, but a node outside the map has only the store.
 
-**Not tried.** A larger limit only moves it. The map could name its line's first cluster, so that anything older of that line counts as an ancestor, and the label decides the rest.
+**Fix.** A map's lineage names its line, and the span of the cuts of the ancestors that it no longer lists. A node whose log stands for such a cut joins, and its label then decides by the receipt (P18).
+A larger limit would only have moved the bug, and the whole list would take 200 bytes of etcd's 1.5 MiB for each start.
 
-**Test.** `a_machine_that_has_been_away_for_many_lives_joins_again` is expected to fail.
+**Test.** `a_machine_that_has_been_away_for_many_lives_joins_again`.
+
+**Left.** If such a disk has a cut that a recovery has left out, its node joins, and `status` names the disk as bad. A log from before a restore that is over 32 starts ago still stays out, and so old a snapshot of etcd is still a rival.

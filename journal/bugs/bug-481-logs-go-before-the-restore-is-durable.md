@@ -1,13 +1,17 @@
-# Bug 481: logs are deleted before the checkpoint that takes their place has been restored
+# Bug 481: logs were deleted for a checkpoint that was short of copies
 
-It was a lead of the review of acc21263, and a story now shows the deletion. It is open. Nobody has shown a loss on real processes.
+It was a lead of the review of acc21263. The tests below then showed the loss on real processes.
 
-**What it takes.** The logs are stuck, so a stop saves a checkpoint, and that is short of copies. The next start gives the logs up for it. If the power fails and two disks are lost before
-the restored tables are durable, shards can be gone that the logs had. After a forced restore the same holds, at the operator's word.
+**How it showed.** The logs were stuck, and a member was paused, so a checkpoint had two copies. A start preferred it to the logs, or an operator restored it by force. The power failed before
+the restored tables were durable, and two disks were lost. 14 shards of 128 were then on no disk, though the logs had had three copies of each.
 
-**Cause.** The cluster for the restore begins with a receipt that keeps nothing, and is durable, empty, within a second.
+**Cause.** The cluster for a restore is durable, empty, within a second, and its disks then delete the old logs. A stop gave logs up only for three copies, but a restore did not ask.
 
-**A way, which was not built.** Its first receipt could keep R, as any recovery's does, and it could write no chain while its tables are due. Two things stand in the way.
-The two states may have different numbers of shards (bug 410). And logs are mostly stuck because their disks are full, which then have no room for both.
+**Fix.** A restore that gives logs up first has the nodes [copy the checkpoint to three machines](../copying-checkpoints.md). If they cannot, a start keeps the logs, and `status` offers both ways.
 
-**Test.** `the_logs_stay_until_the_checkpoint_that_takes_their_place_is_durable` is expected to fail.
+**Test.** The three in `crates/cli/tests/outlasting/copies.rs`. They replace a story which required the old log's files to stay. The protocol knows nothing of a checkpoint's copies, and still deletes those files.
+
+**Cost.** Such a restore takes as much longer as the copies do. So does a forced restore from a backup that only one machine can read.
+
+**Left.** A *forced* restore goes on if no disk takes the copy, and names the shortage if the logs do not catch up. A disk with no room for a second state must drop one before it takes the other,
+so no order of steps keeps three copies there. To refuse would leave the operator no way to serve again.

@@ -1,23 +1,17 @@
-# Drains took the last checkpoint away
+# Drains took checkpoints away
 
 It was known. A tester of the operator's tools showed it on real processes.
 
 **How it showed.** After three drains of six nodes, each with exit status 0, `status` showed the last checkpoint as ever. Three of its shards had no copy.
 
-**Cause.** Checkpoints do not move with the shards, and `drain` only warned.
+**Cause.** Checkpoints did not move with the shards, and `drain` only warned.
 
-**Fix.** Once the node has left, `farline drain` takes a checkpoint if the members have fewer than three copies of the last. If it cannot, its exit status is 4.
-That checkpoint counts as scheduled. One that counted as asked for would have replaced the operator's own after two drains.
+**First fix.** Once the node had left, `farline drain` took a checkpoint if the last had fewer than three copies. That saved no earlier one, and the libraries' `drain` took none.
+It also asked only the members that were left. A second tester drained all three holders at once, and no copy at all passed for no checkpoint.
 
-The first fix asked only the members that were left. A second tester drained all three holders at once, and no copy at all passed for no checkpoint.
-The command now notes the last one before it begins. `drains_at_once_of_all_who_have_the_last_checkpoint_leave_a_new_one` shows that.
+**Fix.** Every drain first has the other nodes [fetch the node's copies](../copying-checkpoints.md), and is refused if they cannot. The command still takes a new checkpoint if one from during the drain is short.
+That counts as scheduled, since it would otherwise replace the operator's own after two drains.
 
-**Options.** Moving the files would save the earlier checkpoints too. It needs a transfer between nodes, and a way to merge two folders of one checkpoint. That was not built.
+**Test.** The three tests of drains in `crates/cli/tests/checkpoints/outlasting.rs`: one at a time through the library, four at once, and with a blocked disk and two damaged copies.
 
-**Test.** `the_last_checkpoint_can_be_restored_after_all_holders_of_a_shard_were_drained` in `crates/cli/tests/checkpoints/outlasting.rs`.
-
-The tester's script restores the first checkpoint by name, and still fails. A copy that restores the one which `status` names passes.
-
-**Cost.** In a cluster that has a checkpoint, each drain takes as much longer as a checkpoint does, and the disks need room for up to two more.
-
-**Left.** An earlier checkpoint still needs the drained disks. The libraries' `drain` returns before the node has left, and so takes none.
+**Cost.** A drain takes as much longer as it takes to send the node's part of each checkpoint. The other disks need room for that.

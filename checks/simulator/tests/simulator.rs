@@ -403,6 +403,16 @@ fn a_map_that_once_stayed_in_doubt_is_opened() {
 }
 
 #[test]
+fn a_permit_that_comes_back_with_the_store_founds_no_second_cluster() {
+    let script: Script = include_str!("second-cluster.ron").parse().unwrap();
+    require_runs_pass([5, 9, 39, 40].into_iter(), |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
+
+#[test]
 fn the_operator_is_not_misled_by_a_store_that_has_gone_back() {
     require_all_pass([9_083_320_068].into_iter());
 }

@@ -84,6 +84,10 @@ pub fn explain(prospect: &Prospect, cluster: &str) -> String {
              others, or is new, `{}` founds it",
             restore(&source)
         )),
+        (Some(loses), None) if prospect.may_be_outdated && missing.is_empty() => Some(format!(
+            "start the nodes with the --data and --redo that they had last; only if these logs have the records that you want, \
+             `{recover}` goes on, and loses {loses}"
+        )),
         _ if prospect.is_last_resort && (recovery_loses.is_some() || prospect.is_vacant) => {
             let is_partial = options.iter().any(|it| it == "--partial");
             let recovering = recovery_loses.as_ref().filter(|_| later_checkpoint.is_none() || is_partial);

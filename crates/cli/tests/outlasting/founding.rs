@@ -67,6 +67,26 @@ fn an_etcd_that_has_only_been_restarted_since_the_secret_was_made_takes_one_comm
 }
 
 #[test]
+fn another_clusters_logs_are_not_advised_in_the_place_of_a_stops_checkpoint() {
+    let sandbox = Sandbox::new();
+    for cluster in ["own", "other"] {
+        let stop = if cluster == "own" { "stop --checkpoint" } else { "sync" };
+        for step in ["up --nodes 3", "table create t --records 9 a:u64", stop] {
+            common::succeed(&mut sandbox.farline(&format!("{step} --cluster {cluster}")));
+        }
+    }
+    let pids = sandbox.processes();
+    pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
+    sandbox.await_end_of(&pids);
+    for node in 0..3 {
+        let log = |cluster: &str| sandbox.path(&format!("{cluster}/data/node-{node}/redo"));
+        std::fs::remove_dir_all(log("own")).and_then(|()| std::fs::rename(log("other"), log("own"))).unwrap();
+    }
+    let words = said(&mut sandbox.farline("up --cluster own"));
+    assert!(advice(&words).is_none() && words.contains("--force` goes on"), "{words}");
+}
+
+#[test]
 fn secret_says_how_to_found_the_cluster_if_it_cannot_reach_etcd() {
     let sandbox = Sandbox::new();
     let words = said(&mut sandbox.farline(&format!("secret --cluster etcd://{}/lab", free_endpoint())));

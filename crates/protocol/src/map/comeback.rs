@@ -107,7 +107,14 @@ impl Configuration {
             let cuts = released.iter().filter(|stake| stake.cluster == it.cluster).map(|stake| stake.cut);
             it.released = cuts.max().unwrap_or_default();
         }
-        let opened = Opened { lineage: Lineage::after(&rest.given_up), ..Opened::first(Arc::clone(map)) };
+        let keeps_any =
+            released.iter().any(|it| it.cluster == last.made_in().cluster && it.cut < CutNumber::END);
+        let lineage = if keeps_any {
+            Lineage::after_recovery(&rest.given_up, last)
+        } else {
+            Lineage::after(&rest.given_up)
+        };
+        let opened = Opened { lineage, ..Opened::first(Arc::clone(map)) };
         Configuration {
             proposed: map.epoch,
             opened: Some(Arc::new(opened)),

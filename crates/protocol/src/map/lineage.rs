@@ -5,8 +5,9 @@
 
 use super::arrangement::Map;
 use crate::model::ids::{CutNumber, Epoch};
-use crate::model::receipt::Stake;
+use crate::model::receipt::{Receipt, Stake};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use twox_hash::XxHash3_64;
 
 /// So many maps are remembered, and so many clusters. An earlier map is taken for an ancestor by its epoch alone.
@@ -49,6 +50,9 @@ pub struct Lineage {
     pub(super) given_up: Vec<GivenUp>,
     /// The epoch and the digest of each map.
     maps: Vec<(Epoch, u32)>,
+    /// If the cluster contains more of those than are remembered: the first number of their line, and the cuts that they span.
+    #[serde(default)]
+    forgotten: Option<(u64, Range<CutNumber>)>,
 }
 
 pub(super) fn digest(value: &impl Serialize) -> u64 {
@@ -73,7 +77,25 @@ pub(super) fn with<T: Copy>(earlier: &[T], last: T) -> Vec<T> {
 impl Lineage {
     /// That of a first map.
     pub(super) fn after(given_up: &[GivenUp]) -> Lineage {
-        Lineage { given_up: given_up.to_vec(), maps: Vec::new() }
+        Lineage { given_up: given_up.to_vec(), maps: Vec::new(), forgotten: None }
+    }
+
+    /// The same for a cluster that has come back with all that the `last` receipt contains.
+    pub(super) fn after_recovery(given_up: &[GivenUp], last: &Receipt) -> Lineage {
+        let is_remembered = |cluster| given_up.iter().any(|it| it.cluster == cluster);
+        let forgotten =
+            last.line().filter(|&(origin, kept)| kept > CutNumber(0) && !is_remembered(origin.cluster));
+        let span = forgotten
+            .map(|(origin, kept)| origin.history.first_cut()..kept.next())
+            .reduce(|all, it| all.start..it.end);
+        Lineage { forgotten: span.map(|span| (last.origin, span)), ..Lineage::after(given_up) }
+    }
+
+    /// P18: whether a log of the line that began with `origin` stands only for cuts of ancestors that are not remembered. The
+    /// receipts still list those, so its label can tell whether they were kept.
+    pub(crate) fn has_forgotten(&self, origin: u64, stakes: &[Stake]) -> bool {
+        let has_all = |cuts: &Range<CutNumber>| stakes.iter().all(|it| cuts.contains(&it.cut));
+        self.forgotten.as_ref().is_some_and(|(own, cuts)| *own == origin && has_all(cuts))
     }
 
     /// P18: what the cluster has released of those before it.
@@ -83,7 +105,7 @@ impl Lineage {
 
     /// That of the map which follows `map`.
     pub(super) fn and(&self, map: &Map) -> Lineage {
-        Lineage { given_up: self.given_up.clone(), maps: with(&self.maps, name(map)) }
+        Lineage { maps: with(&self.maps, name(map)), ..self.clone() }
     }
 
     /// Whether an earlier map of the same cluster is among these.

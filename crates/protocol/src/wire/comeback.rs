@@ -150,6 +150,8 @@ pub struct Prospect {
     pub is_vacant: bool,
     /// Whether any way on would give up logs that may be whole, and that the missing disks or other nodes could bring back.
     pub is_last_resort: bool,
+    /// P19: whether a later cluster may have done without the logs that have been found.
+    pub may_be_outdated: bool,
     /// How far it has come.
     pub phase: Phase,
     /// What is happening, or what it waits for, in a sentence.

@@ -67,9 +67,10 @@ impl Findings<'_> {
             {
                 true
             }
+            // No disk can prove that nothing has been saved elsewhere since.
+            Some(_) if verdict.may_be_outdated && verdict.later_checkpoint.is_none() => true,
             Some(_) => {
-                let may_have_others = away >= COPIES || verdict.may_be_outdated;
-                let may_have_others = may_have_others && verdict.later_checkpoint.is_none();
+                let may_have_others = away >= COPIES && verdict.later_checkpoint.is_none();
                 !verdict.is_proven && (may_have_others || !verdict.outsiders.is_empty())
             }
             None => may_be_elsewhere(verdict),
@@ -82,6 +83,7 @@ impl Findings<'_> {
             is_without_logs: self.is_without_logs(),
             is_vacant: self.is_vacant(),
             is_last_resort: way.as_ref().map_or(are_logs_away, |(_, verdict)| is_last_resort(verdict)),
+            may_be_outdated: way.as_ref().is_some_and(|(_, verdict)| verdict.may_be_outdated),
             phase: Phase::Waiting,
             reason,
             missing,

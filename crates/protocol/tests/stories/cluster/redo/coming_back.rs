@@ -220,6 +220,7 @@ fn a_store_that_has_gone_back_to_an_earlier_stop_costs_no_log() {
     story.reboot(&ALL);
     let prospect = story.await_operator();
     assert!(prospect.reason.contains("may have gone on without") && prospect.options == ["--force"]);
+    assert!(prospect.is_last_resort, "the logs look just like another cluster's beside the last stop");
     story.order(&[], Order { is_forced: true, ..Order::default() });
     assert!(story.await_comeback() >= durable);
     story.update(1);

@@ -210,7 +210,6 @@ fn no_log_is_given_up_for_a_restore_that_the_new_map_has_no_room_for() {
 }
 
 #[test]
-#[ignore = "a known issue: the store remembers 32 clusters"]
 fn a_machine_that_has_been_away_for_many_lives_joins_again() {
     let mut story = Story::with_five();
     story.cut_power_of(&[5]);
@@ -225,6 +224,8 @@ fn a_machine_that_has_been_away_for_many_lives_joins_again() {
     }
     story.reboot(&[5]);
     story.await_that(8000, |story| story.rig.map().members.len() == 5);
+    story.await_that(8000, |story| story.label(5).receipt == story.label(1).receipt);
+    assert_eq!(story.trouble(5), None);
 }
 
 #[test]
