@@ -200,4 +200,4 @@ The new rig `Machines` waits for a first `sync` once it has founded its cluster,
 | The story `the_logs_stay_until_the_checkpoint…`, which was expected to fail, has gone. | It required one way of fixing bug 481. Three tests on real processes require that nothing is lost. |
 | Two tests of drains required a new checkpoint, and one required a warning. | Their successors restore the checkpoints from before the drains, and count three copies. So does the audit's `restore_after_drains`, which had required a refusal. |
 | The simulator's operator gives `--empty` where `--partial` is offered, and its judge takes that offer for the loss of all. | Both ask what they did of `--empty`, which was offered there before. |
-| The simulated store lets a first permit lapse when it is restored. | A node's host does so now, by the same function. |
+| The simulated store lets a first permit lapse when it is restored. | A node's host does so now, by the same function. Seeds with disks keep the old permit, as under `farline start`, since with the new one no run needed P18. |

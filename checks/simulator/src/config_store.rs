@@ -43,9 +43,12 @@ pub struct ConfigStore {
 
 impl ConfigStore {
     /// As `farline secret` leaves it. To go back beyond that is to be emptied.
-    pub fn for_founding() -> ConfigStore {
+    ///
+    /// Unless its permit `lapses`, it is like the etcd of `farline start`, and only the nodes' logs can object to a second cluster.
+    pub fn for_founding(lapses: bool) -> ConfigStore {
         let mut store = ConfigStore { backups: vec![Configuration::default()], ..ConfigStore::default() };
-        store.holds = Configuration { permitted_in: store.lives(), ..Configuration::for_founding() };
+        let permitted_in = if lapses { store.lives() } else { BTreeMap::new() };
+        store.holds = Configuration { permitted_in, ..Configuration::for_founding() };
         store
     }
 

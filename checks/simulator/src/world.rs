@@ -89,7 +89,7 @@ impl World {
             missed: BTreeSet::new(),
             numbered_nodes: Vec::new(),
             network: Network::new(script.plan.has_grid),
-            config_store: ConfigStore::for_founding(),
+            config_store: ConfigStore::for_founding(script.plan.disks.is_none()),
             disks: script.plan.disks.map(|disks| Disks::new(script.seed, disks)),
             darkness: None,
             hosts: BTreeMap::new(),

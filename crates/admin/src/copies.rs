@@ -47,6 +47,8 @@ impl Disk {
 struct Setbacks {
     takers: BTreeMap<SocketAddr, String>,
     sources: BTreeMap<(SocketAddr, PathBuf, ShardId), String>,
+    /// What each node has been given. If that is not listed afterwards, it is no use to give it again.
+    taken: BTreeSet<(SocketAddr, ShardId)>,
 }
 
 /// What each node is to fetch of one checkpoint.
@@ -158,6 +160,7 @@ fn plan(disks: &[Disk], state: StateId, occasion: Occasion<'_>, setbacks: &Setba
             let suits = |it: &&Disk| {
                 would_add(&holders, it)
                     && it.saving != Some(state)
+                    && !setbacks.taken.contains(&(it.member.address, shard))
                     && !setbacks.takers.contains_key(&it.member.address)
             };
             let taker = keepers().filter(suits).min_by_key(|it| shares[&it.member.address]);
@@ -207,7 +210,12 @@ fn fetch(
     let results = jobs::try_jobs(client, "copying", fetches.iter().map(job), observe)?;
     setbacks.takers.extend(results.absent);
     for (taker, result) in results.finished {
-        let JobResult::Checked(failed) = result else { return Err(jobs::unexpected(result)) };
+        // It was busy with another copy.
+        let JobResult::Checked(failed) = result else { continue };
+        let asked = fetches[&taker].iter().flat_map(|it| &it.part.shards);
+        setbacks
+            .taken
+            .extend(asked.filter(|&shard| failed.iter().all(|(it, _)| it != shard)).map(|&it| (taker, it)));
         for (shard, reason) in failed {
             let sources = fetches[&taker].iter().filter(|it| it.part.shards.contains(&shard));
             let setback = |it: &Source| {

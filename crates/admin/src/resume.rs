@@ -55,7 +55,11 @@ pub enum Stage {
 /// Looks at the cluster. If that was stopped with fewer nodes than its founders wait for, it has them go ahead.
 pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
     let mut config_store = cluster.config_store();
-    let configuration = bootstrap::read_for_recovery(&mut config_store)?;
+    let mut configuration = bootstrap::read_for_recovery(&mut config_store)?;
+    if configuration.stopped.is_some() && !configuration.permitted_in.is_empty() {
+        bootstrap::withdraw_lapsed_permit(&mut config_store)?;
+        configuration = bootstrap::read_for_recovery(&mut config_store)?;
+    }
     let (founders, stopped) = (&configuration.founders, configuration.stopped.as_ref());
     if configuration.map().is_none() {
         let may_found = configuration.is_open_to_founders();

@@ -17,6 +17,7 @@ use farline_protocol::model::stop::{Bequest, Dismissal, StopStep, Will};
 use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -118,7 +119,10 @@ fn carry_out(
     let ended = description.map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining);
     let bequest = bequest(description, &Vec::from_iter(ended.cloned()), checkpoint.as_ref());
     let cluster = (is_in_log || keeps_logs_too).then_some(description.map.cluster);
-    let will = draw_up(description, attempt, Bequest { is_in_log: cluster.is_some(), cluster, ..bequest });
+    let leaves_nothing = cluster.is_none() && checkpoint.is_none();
+    let lives = if leaves_nothing { bootstrap::lives_for_permit(name) } else { BTreeMap::new() };
+    let will =
+        draw_up(description, attempt, Bequest { is_in_log: cluster.is_some(), cluster, ..bequest }, lives);
     will::record(client, will.clone());
     order(client, StopStep::Finish(saved.cut, replaces_logs)).map_err(|error| match error {
         Error::Unknown { .. } => {
@@ -332,6 +336,7 @@ fn draw_up(
     description: &ClientMetadata,
     attempt: JobId,
     bequest: Bequest,
+    lives: BTreeMap<String, String>,
 ) -> impl Fn(&Configuration) -> Will + Clone + use<> {
     let origin = Origin { cluster: description.map.cluster, history: description.map.history };
     let is_untouched = bequest.checkpoint.is_none() && resume::is_untouched(description);
@@ -340,7 +345,8 @@ fn draw_up(
         let inherited = before.stopped.clone().filter(|it| is_untouched && it.checkpoint.is_some());
         let bequest = inherited.unwrap_or(bequest.clone());
         let is_for_restore = bequest.checkpoint.is_some() || (is_untouched && before.is_for_restore);
-        Will { attempt, origin, is_final: false, bequest, is_for_restore }
+        let permitted_in = if is_for_restore { BTreeMap::new() } else { lives.clone() };
+        Will { attempt, origin, is_final: false, bequest, is_for_restore, permitted_in }
     }
 }
 

@@ -142,7 +142,9 @@ fn exchange(
         && let Some(lives) = stored.lives_needed_for(next)
         && !config_store.has_run_since(lives).context("no member of etcd tells since when it has run")?
     {
-        tracing::warn!("etcd has been restarted since the secret was made, so no cluster is founded unasked");
+        tracing::warn!(
+            "etcd has been restarted since it was to take a new cluster, so no cluster is founded unasked"
+        );
         refusal = Some(stored.without_permit());
     }
     if let Some(value) = refusal.as_ref().or(value) {

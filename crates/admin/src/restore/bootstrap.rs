@@ -44,16 +44,19 @@ pub fn swap(
     Ok(config_store.swap_sealed(version, &configuration.to_stored()).map_err(failed)?.is_some())
 }
 
+/// P22: a permit for an empty cluster lapses when etcd is restarted, since that may be from a snapshot which has it still.
+/// The nodes' own etcd ends and begins with them, and a directory is beside their logs.
+pub fn lives_for_permit(cluster: &ClusterName) -> BTreeMap<String, String> {
+    match cluster {
+        ClusterName::Etcd { .. } if !cluster.is_guarded() => cluster.config_store().lives(),
+        _ => BTreeMap::new(),
+    }
+}
+
 /// P22: lets the nodes found the first cluster of a new secret. It does nothing if the store knows of any earlier one.
-/// The permit lapses when etcd is restarted, since that may be from a snapshot which has it still.
 pub fn permit_first_cluster(cluster: &ClusterName) -> Result<()> {
-    // The members of the nodes' own etcd come and go with the founders.
     let mut store = cluster.config_store();
-    let lives = if cluster.is_guarded() {
-        BTreeMap::new()
-    } else {
-        store.read().map(|_| store.lives()).map_err(failed)?
-    };
+    let lives = store.read().map(|_| lives_for_permit(cluster)).map_err(failed)?;
     let permit = |stored: &mut Configuration| {
         if stored.stopped.is_none() && stored.opened.is_none() {
             stored.permit_founding();
@@ -70,7 +73,9 @@ pub fn withdraw_lapsed_permit(store: &mut ConfigStore) -> Result<()> {
         let (version, stored) = read_configuration(store)?;
         let is_at_stake = stored.opened.is_none() && !stored.permitted_in.is_empty();
         if !is_at_stake
-            || store.has_run_since(&stored.permitted_in) == Some(true)
+            || store
+                .has_run_since(&stored.permitted_in)
+                .ok_or_else(|| failed("no member tells since when it has run"))?
             || swap(store, version, &stored.without_permit())?
         {
             return Ok(());

@@ -150,9 +150,14 @@ pub(crate) fn replace_tables(
             state.or(wanted.named).map(|state| reservation.take(client, &nodes, state)).transpose()?;
             match sources::find(client, &nodes, wanted, &restore.from, checked, observe)? {
                 sources if Some(sources.state) == state && !are_copies_due => break (sources, reserved),
-                mut sources => {
+                sources => {
                     if Some(sources.state) == state && std::mem::take(&mut are_copies_due) {
-                        sources.make_up_copies(client, &nodes, &restore.from, observe)?;
+                        sources.make_up_copies(
+                            client,
+                            (&nodes, &restore.from),
+                            "drop the tables",
+                            observe,
+                        )?;
                     }
                     checked = Some(sources);
                 }
@@ -196,8 +201,7 @@ fn fill(
     load(client, std::mem::take(&mut sources.parts), &passing, observe)?;
     client.command(Command::Restored(sources.state, names))?;
     // Until the logs have the tables, a power cut would bring back half a restore, which must be run again.
-    let shortage = sources.shortage.take().map_or(String::new(), |it| format!("; meanwhile {it}"));
-    Ok(Restored { log_holdup: logs::sync(client, observe).map(|it| it + &shortage), ..sources.into() })
+    Ok(Restored { log_holdup: logs::sync(client, observe), ..sources.into() })
 }
 
 fn load(

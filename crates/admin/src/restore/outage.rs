@@ -96,7 +96,7 @@ impl Outage {
             )));
         }
         let find = |wanted| sources::find(&mut client, nodes, wanted, &restore.from, None, observe);
-        let mut checked = wanted.map(find).transpose()?;
+        let checked = wanted.map(find).transpose()?;
         founders.retain(|node| !node.draining);
         let tables = checked.as_ref().map_or(&[][..], |it| &it.tables);
         let plan = |shards| bootstrap::require_room(shards, &founders, tables).map(|bytes| (shards, bytes));
@@ -105,11 +105,9 @@ impl Outage {
         let shards = plan(usual)
             .or_else(|_| plan(self.stored.map().map_or(usual, |old| usual.min(old.shards.len() as u16))))
             .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))?;
-        if let Some(sources) = checked.as_mut().filter(|_| restore.force && !self.prospect.is_without_logs) {
-            sources.make_up_copies(&mut client, nodes, &restore.from, observe)?;
-            if let Some(shortage) = sources.shortage.as_ref().filter(|_| self.resumes_stop) {
-                return Err(Error::Failed(format!("the redo logs are kept, since {shortage}")));
-            }
+        if let Some(sources) = checked.as_ref().filter(|_| restore.force && !self.prospect.is_without_logs) {
+            let give_up = "give them up with `farline restore --force --empty`";
+            sources.make_up_copies(&mut client, (nodes, &restore.from), give_up, observe)?;
         }
         // A node with a log may have started while the checkpoint was being read.
         recover::any_prospect(&cluster).map_or(Ok(()), |it| require_no_logs(restore, &it))?;

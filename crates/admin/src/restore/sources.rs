@@ -32,21 +32,24 @@ pub struct Sources {
     pub damage: BTreeSet<String>,
     /// The other confirmed checkpoints.
     pub others: Vec<StateId>,
-    /// Why it is on fewer than three machines, if redo logs are given up for it all the same.
-    pub shortage: Option<String>,
 }
 
 impl Sources {
-    /// P16: the redo logs outlast any two disks, so a checkpoint must too before it takes their place.
+    /// P16: the redo logs outlast any two disks, so a checkpoint must too before it takes their place. The operator can
+    /// `give_up` what they have first.
     pub fn make_up_copies(
-        &mut self,
+        &self,
         client: &mut Client,
-        nodes: &[SocketAddr],
-        from: &[PathBuf],
+        (nodes, from): (&[SocketAddr], &[PathBuf]),
+        give_up: &str,
         observe: &mut dyn FnMut(Progress),
     ) -> Result<()> {
-        self.shortage = copies::make_up(client, nodes, Occasion::Restore(self.state, from), observe)?;
-        Ok(())
+        let shortage = copies::make_up(client, nodes, Occasion::Restore(self.state, from), observe)?;
+        shortage.map_or(Ok(()), |shortage| {
+            Err(Error::Failed(format!(
+                "nothing was restored, and the redo logs are kept, since {shortage}; mend that, or first {give_up}"
+            )))
+        })
     }
 }
 
@@ -220,7 +223,6 @@ fn find_one(
         parts: by_node(chosen.into_iter(), table),
         damage,
         others,
-        shortage: None,
     })
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::common::{self, json, signal, wait_until};
+use crate::common::{self, fail, json, signal, wait_until};
 use crate::room::{Room, said};
 
 /// Its logs have the value 1, and then take nothing more. It has the value 2, and the first shard's first holder is paused.
@@ -62,7 +62,7 @@ fn so_does_a_forced_restore_of_a_cluster_that_serves() {
 }
 
 #[test]
-fn a_start_keeps_the_logs_while_no_disk_takes_that_copy() {
+fn the_logs_are_kept_while_no_disk_takes_that_copy() {
     let (mut room, holders) = stuck();
     let checkpoint = stop_short_of_a_copy(&mut room);
     let drafts = Vec::from_iter(
@@ -72,9 +72,16 @@ fn a_start_keeps_the_logs_while_no_disk_takes_that_copy() {
     // A folder with no manifest would be cleared away.
     fs::write(drafts[holders[0]].with_file_name("manifest"), "").unwrap();
     eprintln!("{}", said(&mut room.farline("restore")));
+    fail(&mut room.farline(&format!("restore --force --checkpoint {checkpoint}")), "the redo logs are kept");
     assert!(!room.serves());
 
     (0..5).for_each(|node| room.mend(node, "full"));
     room.run("recover --force");
     room.assert_has(1);
+
+    let forced = format!("restore --force --checkpoint {checkpoint}");
+    fail(&mut room.farline(&forced), "first drop the tables");
+    room.run("table drop t");
+    room.run(&forced);
+    room.assert_has(2);
 }

@@ -34,10 +34,15 @@ fn new_nodes_found_no_second_cluster_in_an_emptied_etcd_until_they_are_told_to()
 }
 
 #[test]
-fn nor_do_they_in_an_etcd_that_has_gone_back_to_before_the_first() {
-    for has_founders in [false, true] {
+fn nor_do_they_in_an_etcd_that_has_gone_back_to_before_their_cluster() {
+    for (early, follows_a_stop) in [(0, false), (2, false), (0, true)] {
         let mut room = Room::empty(3);
-        let early = if has_founders { 2 } else { 0 };
+        if follows_a_stop {
+            room.start(0..3);
+            room.await_serving();
+            room.run("stop");
+            room.cut_power();
+        }
         room.start(0..early);
         wait_until("they wait", || room.stored().founders.len() == early);
         let snapshot = room.etcd.snapshot();

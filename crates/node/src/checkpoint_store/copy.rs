@@ -130,17 +130,17 @@ impl Remote<'_> {
     }
 }
 
-/// See [`Job::Copy`]. Returns the shards that their sources could not give, and why.
+/// See [`Job::Copy`].
 pub fn copy(
     cluster: &str,
     data: &DataDirectory,
     (state, unix_milliseconds): (StateId, u64),
     sources: &[Source],
     tracker: &Tracker,
-) -> Result<Vec<(ShardId, String)>> {
+) -> Result<JobResult> {
     let Some(_turn) = data.take_turn_to_copy() else {
         std::thread::sleep(PROBE_INTERVAL);
-        return Ok(Vec::new());
+        return Ok(JobResult::Done);
     };
     let (mut client, folder) = (rpc::open_without_map(cluster)?, data.folder(state));
     let (mut writer, mut notes, mut failed) = (None, <[String; 2]>::default(), BTreeMap::new());
@@ -196,7 +196,7 @@ pub fn copy(
     } else {
         taken?;
     }
-    Ok(failed.into_iter().collect())
+    Ok(JobResult::Checked(failed.into_iter().collect()))
 }
 
 /// That of this node's folder of the checkpoint, which is made if there is none.

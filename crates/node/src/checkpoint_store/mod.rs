@@ -260,7 +260,7 @@ impl CheckpointStore {
                     }
                     Job::Copy { state, unix_milliseconds, sources } => {
                         let (data, dated) = (required(data)?, (state, unix_milliseconds));
-                        return copy::copy(&cluster, &data, dated, &sources, tracker).map(JobResult::Checked);
+                        return copy::copy(&cluster, &data, dated, &sources, tracker);
                     }
                     Job::Load { parts, tables } => {
                         if let Some((data, restore)) = data.zip(restored::of(&parts, present)) {

@@ -2,7 +2,7 @@
 
 use super::arrangement::{COPIES, Follower, Map, Placement};
 use super::configuration::{Configuration, Opened};
-use super::lineage::{GivenUp, Lineage, digest, with};
+use super::lineage::{Forgotten, GivenUp, Lineage, digest, with};
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex};
 use crate::model::receipt::{Receipt, Stake};
@@ -109,17 +109,13 @@ impl Configuration {
         }
         let keeps_any =
             released.iter().any(|it| it.cluster == last.made_in().cluster && it.cut < CutNumber::END);
-        let lineage = if keeps_any {
-            Lineage::after_recovery(&rest.given_up, last)
-        } else {
-            Lineage::after(&rest.given_up)
-        };
-        let opened = Opened { lineage, ..Opened::first(Arc::clone(map)) };
+        let opened = Opened { lineage: Lineage::after(&rest.given_up), ..Opened::first(Arc::clone(map)) };
         Configuration {
             proposed: map.epoch,
             opened: Some(Arc::new(opened)),
             history: map.history,
             is_unused: false,
+            forgotten: Forgotten::of(last, &rest.given_up).filter(|_| keeps_any),
             // The cluster may not yet have restored what a stop has left to it.
             stopped: self.stopped.clone().filter(|it| !it.is_in_log),
             ..rest

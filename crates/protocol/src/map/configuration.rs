@@ -1,7 +1,7 @@
 //! What the configuration store holds: the last map, how the epochs before it ended, and who is changing it.
 
 use super::arrangement::{Map, Member};
-use super::lineage::{GivenUp, Lineage};
+use super::lineage::{Forgotten, GivenUp, Lineage};
 use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::model::metadata::Cut;
@@ -142,6 +142,9 @@ pub struct Configuration {
     pub resumption: Option<Resumption>,
     /// The last few clusters that were given up on purpose. Nothing else makes a node forget its own (C10).
     pub given_up: Vec<GivenUp>,
+    /// The earlier ones that the map's cluster has come of.
+    #[serde(default)]
+    pub forgotten: Option<Forgotten>,
     /// Whether a node has put the map back after the store had lost it. It may then not be the last, so none may follow.
     pub is_in_doubt: bool,
     /// The history that the last repair has begun. Every map from then on is in it, even if the cluster is bootstrapped anew.
@@ -210,6 +213,7 @@ impl Configuration {
             will: None,
             resumption: None,
             given_up: self.giving_up(false),
+            forgotten: None,
             is_in_doubt: false,
             returning: Vec::new(),
             history: self.map().map_or(self.history, |map| map.history.max(self.history)),
@@ -225,9 +229,9 @@ impl Configuration {
     }
 
     /// The same, once a stop has ended the nodes.
-    pub fn left_by(&self, Will { bequest, is_for_restore, .. }: Will) -> Configuration {
+    pub fn left_by(&self, Will { bequest, is_for_restore, permitted_in, .. }: Will) -> Configuration {
         let rest = if bequest.is_in_log { self.without_map() } else { self.cleared() };
-        Configuration { stopped: Some(bequest), is_for_restore, ..rest }
+        Configuration { stopped: Some(bequest), is_for_restore, permitted_in, ..rest }
     }
 
     /// The will of a stop that has ended the nodes of its map, and has yet to clear that.

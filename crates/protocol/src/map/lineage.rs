@@ -43,6 +43,31 @@ impl GivenUp {
     }
 }
 
+/// The ancestors that a cluster contains, and that are too old to be listed as given up. Its receipts still name them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forgotten {
+    /// The first number of their line.
+    origin: u64,
+    cuts: Range<CutNumber>,
+}
+
+impl Forgotten {
+    /// Those of a cluster that has come back with all that the `last` receipt contains.
+    pub(super) fn of(last: &Receipt, given_up: &[GivenUp]) -> Option<Forgotten> {
+        let is_listed = |cluster| given_up.iter().any(|it| it.cluster == cluster);
+        let unlisted =
+            last.line().filter(|&(origin, kept)| kept > CutNumber(0) && !is_listed(origin.cluster));
+        let spans = unlisted.map(|(origin, kept)| origin.history.first_cut()..kept.next());
+        Some(Forgotten { origin: last.origin, cuts: spans.reduce(|all, it| all.start..it.end)? })
+    }
+
+    /// P18: whether a log of the line that began with `origin` stands only for their cuts. Its label can then tell whether those
+    /// were kept.
+    pub(crate) fn spans(&self, origin: u64, stakes: &[Stake]) -> bool {
+        self.origin == origin && stakes.iter().all(|it| self.cuts.contains(&it.cut))
+    }
+}
+
 /// What came before a map, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -50,9 +75,6 @@ pub struct Lineage {
     pub(super) given_up: Vec<GivenUp>,
     /// The epoch and the digest of each map.
     maps: Vec<(Epoch, u32)>,
-    /// If the cluster contains more of those than are remembered: the first number of their line, and the cuts that they span.
-    #[serde(default)]
-    forgotten: Option<(u64, Range<CutNumber>)>,
 }
 
 pub(super) fn digest(value: &impl Serialize) -> u64 {
@@ -77,25 +99,7 @@ pub(super) fn with<T: Copy>(earlier: &[T], last: T) -> Vec<T> {
 impl Lineage {
     /// That of a first map.
     pub(super) fn after(given_up: &[GivenUp]) -> Lineage {
-        Lineage { given_up: given_up.to_vec(), maps: Vec::new(), forgotten: None }
-    }
-
-    /// The same for a cluster that has come back with all that the `last` receipt contains.
-    pub(super) fn after_recovery(given_up: &[GivenUp], last: &Receipt) -> Lineage {
-        let is_remembered = |cluster| given_up.iter().any(|it| it.cluster == cluster);
-        let forgotten =
-            last.line().filter(|&(origin, kept)| kept > CutNumber(0) && !is_remembered(origin.cluster));
-        let span = forgotten
-            .map(|(origin, kept)| origin.history.first_cut()..kept.next())
-            .reduce(|all, it| all.start..it.end);
-        Lineage { forgotten: span.map(|span| (last.origin, span)), ..Lineage::after(given_up) }
-    }
-
-    /// P18: whether a log of the line that began with `origin` stands only for cuts of ancestors that are not remembered. The
-    /// receipts still list those, so its label can tell whether they were kept.
-    pub(crate) fn has_forgotten(&self, origin: u64, stakes: &[Stake]) -> bool {
-        let has_all = |cuts: &Range<CutNumber>| stakes.iter().all(|it| cuts.contains(&it.cut));
-        self.forgotten.as_ref().is_some_and(|(own, cuts)| *own == origin && has_all(cuts))
+        Lineage { given_up: given_up.to_vec(), maps: Vec::new() }
     }
 
     /// P18: what the cluster has released of those before it.
@@ -105,7 +109,7 @@ impl Lineage {
 
     /// That of the map which follows `map`.
     pub(super) fn and(&self, map: &Map) -> Lineage {
-        Lineage { maps: with(&self.maps, name(map)), ..self.clone() }
+        Lineage { given_up: self.given_up.clone(), maps: with(&self.maps, name(map)) }
     }
 
     /// Whether an earlier map of the same cluster is among these.

@@ -358,8 +358,8 @@ pub enum Job {
     NoteFailure(String),
     /// Say for a while that this node is about to be drained, or say so no more.
     Leave(bool),
-    /// Add shards to this node's folder of a checkpoint. It ends as a check of the sources does. It copies nothing while
-    /// another copy is under way.
+    /// Add shards to this node's folder of a checkpoint. It ends as a check of the sources does. While another copy is
+    /// under way, it is `Done` at once, and has copied nothing.
     Copy {
         /// The checkpoint.
         state: StateId,

@@ -8,6 +8,7 @@ use crate::model::ids::{CutNumber, Epoch, JobId};
 use crate::model::job::StateId;
 use crate::model::reach::Origin;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// Why updates are refused.
 pub const STOPPING: &str = "the cluster is being stopped, and takes no more changes";
@@ -81,6 +82,9 @@ pub struct Will {
     pub bequest: Bequest,
     /// Whether that cluster's first tables must be a restore's.
     pub is_for_restore: bool,
+    /// P22: if it may be an empty one instead, the lives of the store in which that holds.
+    #[serde(default)]
+    pub permitted_in: BTreeMap<String, String>,
 }
 
 /// One machine's try at restoring a [`Bequest`]. The others wait for as long as it changes.

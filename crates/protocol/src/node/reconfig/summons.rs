@@ -1,7 +1,6 @@
 //! When a node turns to the disks, and what it does for the leader of a recovery. `comeback` has the rest.
 
 use super::Reconfiguration;
-use crate::map::Opened;
 use crate::model::ids::Epoch;
 use crate::node::context::Shared;
 use crate::node::replica::Replica;
@@ -30,10 +29,13 @@ impl Reconfiguration {
     /// Whether this node must stay out of the stored map's cluster, for the sake of the log on its disk.
     fn is_stranger(&self, shared: &Shared) -> bool {
         let log = || shared.feed.as_ref().and_then(|feed| Some((feed.label()?.receipt?.0, feed.stakes()?)));
-        let is_ancestral =
-            |it: &Opened| log().is_some_and(|(origin, stakes)| it.lineage.has_forgotten(origin, stakes));
-        self.is_released(shared) == Some(false)
-            && self.store.known.opened.as_ref().is_some_and(|it| !is_ancestral(it))
+        let stored = &self.store.known;
+        let is_ancestral = stored
+            .forgotten
+            .as_ref()
+            .zip(log())
+            .is_some_and(|(it, (origin, stakes))| it.spans(origin, stakes));
+        stored.map().is_some() && self.is_released(shared) == Some(false) && !is_ancestral
     }
 
     /// A disk that hangs must stop nothing but its log. So a node that cannot tell still joins a cluster in use, if that

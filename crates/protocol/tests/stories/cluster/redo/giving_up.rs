@@ -61,7 +61,8 @@ impl Story {
         let (checkpoint, cluster) =
             (saved.map(|it| it.to_string()), Some(origin.cluster).filter(|_| !has_checkpoint));
         let bequest = Bequest { checkpoint, nodes: 5, shards: None, is_in_log: !has_checkpoint, cluster };
-        let will = Will { attempt, origin, is_final: true, bequest, is_for_restore: has_checkpoint };
+        let (is_for_restore, permitted_in) = (has_checkpoint, BTreeMap::new());
+        let will = Will { attempt, origin, is_final: true, bequest, is_for_restore, permitted_in };
         self.rig.configuration = self.rig.configuration.left_by(will);
     }
 }

@@ -189,6 +189,8 @@ fn a_recovery_that_loses_a_third_disk_still_leaves_what_the_survivors_had() {
     assert!(!lost.is_empty());
     story.order(&[1, 2, 3], Order { is_partial: true, ..Order::default() });
     assert_comes_back_without(&mut story, &lost);
+    let line = Vec::from_iter(story.label(4).receipt.unwrap().line().map(|(origin, _)| origin.cluster));
+    assert!(line.windows(2).any(|pair| pair[0] == pair[1]), "P15: it shows a salvage");
     story.await_all_durable();
     story.cut_power_of(&[4, 5, 6]);
     story.reboot(&[4, 5, 6]);
