@@ -27,3 +27,7 @@ Two drains at once could each count on the other's node. So each first tells its
 - Every folder that a node could read counted as its copy. In a local cluster each node reads all the others' folders, so nothing would have been copied.
 
 Copies that are only listed are not read, so a damaged one counts until a fetch meets it.
+
+## What it costs
+
+Four nodes shared four cores and a page cache, and each had 115 MiB of a checkpoint. A whole drain took 1.3 s, and one of the others' folders then restored all 4 million records. No real network was measured.
