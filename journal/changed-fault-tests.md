@@ -203,3 +203,12 @@ The new rig `Machines` waits for a first `sync` once it has founded its cluster,
 
 Two tests that were expected to fail were replaced with their fixes. That of bug 507 now has more clients, and three kinds of restart. That of bug 444 required a killed part's file to be replaced, which nothing can do.
 It now requires that the next run starts from one whole result. Another reader has yet to check both.
+
+## Checkpoints that move, and recoveries of a part
+
+| Change | Why it is as strict |
+|---|---|
+| The story `the_logs_stay_until_the_checkpoint…`, which was expected to fail, has gone. | It required one way of fixing bug 481. Three tests on real processes require that nothing is lost. |
+| Two tests of drains required a new checkpoint, and one required a warning. | Their successors restore the checkpoints from before the drains, and count three copies. So does the audit's `restore_after_drains`, which had required a refusal. |
+| The simulator's operator gives `--empty` where `--partial` is offered, and its judge takes that offer for the loss of all. | Both ask what they did of `--empty`, which was offered there before. |
+| The simulated store lets a first permit lapse when it is restored. | A node's host does so now, by the same function. Seeds with disks keep the old permit, as under `farline start`, since with the new one no run needed P18. |

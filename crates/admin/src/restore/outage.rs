@@ -105,6 +105,10 @@ impl Outage {
         let shards = plan(usual)
             .or_else(|_| plan(self.stored.map().map_or(usual, |old| usual.min(old.shards.len() as u16))))
             .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))?;
+        if let Some(sources) = checked.as_ref().filter(|_| restore.force && !self.prospect.is_without_logs) {
+            let give_up = "give them up with `farline restore --force --empty`";
+            sources.make_up_copies(&mut client, (nodes, &restore.from), give_up, observe)?;
+        }
         // A node with a log may have started while the checkpoint was being read.
         recover::any_prospect(&cluster).map_or(Ok(()), |it| require_no_logs(restore, &it))?;
         let resumes_stop = self.resumes_stop;

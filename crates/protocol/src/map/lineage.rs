@@ -5,8 +5,9 @@
 
 use super::arrangement::Map;
 use crate::model::ids::{CutNumber, Epoch};
-use crate::model::receipt::Stake;
+use crate::model::receipt::{Receipt, Stake};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use twox_hash::XxHash3_64;
 
 /// So many maps are remembered, and so many clusters. An earlier map is taken for an ancestor by its epoch alone.
@@ -39,6 +40,31 @@ impl GivenUp {
 
     pub(super) fn released(&self) -> Stake {
         Stake { cluster: self.cluster, cut: if self.as_unused { CutNumber(0) } else { self.released } }
+    }
+}
+
+/// The ancestors that a cluster contains, and that are too old to be listed as given up. Its receipts still name them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forgotten {
+    /// The first number of their line.
+    origin: u64,
+    cuts: Range<CutNumber>,
+}
+
+impl Forgotten {
+    /// Those of a cluster that has come back with all that the `last` receipt contains.
+    pub(super) fn of(last: &Receipt, given_up: &[GivenUp]) -> Option<Forgotten> {
+        let is_listed = |cluster| given_up.iter().any(|it| it.cluster == cluster);
+        let unlisted =
+            last.line().filter(|&(origin, kept)| kept > CutNumber(0) && !is_listed(origin.cluster));
+        let spans = unlisted.map(|(origin, kept)| origin.history.first_cut()..kept.next());
+        Some(Forgotten { origin: last.origin, cuts: spans.reduce(|all, it| all.start..it.end)? })
+    }
+
+    /// P18: whether a log of the line that began with `origin` stands only for their cuts. Its label can then tell whether those
+    /// were kept.
+    pub(crate) fn spans(&self, origin: u64, stakes: &[Stake]) -> bool {
+        self.origin == origin && stakes.iter().all(|it| self.cuts.contains(&it.cut))
     }
 }
 

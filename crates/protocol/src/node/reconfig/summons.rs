@@ -28,7 +28,14 @@ impl Reconfiguration {
 
     /// Whether this node must stay out of the stored map's cluster, for the sake of the log on its disk.
     fn is_stranger(&self, shared: &Shared) -> bool {
-        self.store.known.map().is_some() && self.is_released(shared) == Some(false)
+        let log = || shared.feed.as_ref().and_then(|feed| Some((feed.label()?.receipt?.0, feed.stakes()?)));
+        let stored = &self.store.known;
+        let is_ancestral = stored
+            .forgotten
+            .as_ref()
+            .zip(log())
+            .is_some_and(|(it, (origin, stakes))| it.spans(origin, stakes));
+        stored.map().is_some() && self.is_released(shared) == Some(false) && !is_ancestral
     }
 
     /// A disk that hangs must stop nothing but its log. So a node that cannot tell still joins a cluster in use, if that
