@@ -212,3 +212,13 @@ It now requires that the next run starts from one whole result. Another reader h
 | Two tests of drains required a new checkpoint, and one required a warning. | Their successors restore the checkpoints from before the drains, and count three copies. So does the audit's `restore_after_drains`, which had required a refusal. |
 | The simulator's operator gives `--empty` where `--partial` is offered, and its judge takes that offer for the loss of all. | Both ask what they did of `--empty`, which was offered there before. |
 | The simulated store lets a first permit lapse when it is restored. | A node's host does so now, by the same function. Seeds with disks keep the old permit, as under `farline start`, since with the new one no run needed P18. |
+
+## Posts that are no longer withheld
+
+A slow member [is now sent its posts](the-tail-at-a-fixed-rate.md) until it owes 96 answers, where it was 8. Three tests had required the old number.
+
+| Change | Why its author finds it as strict |
+| --- | --- |
+| `a_member_that_stands_still_is_sent_few_posts…` is two stories. | One requires that the member catches up without a question. The other loses its posts, and keeps the old limit on questions. |
+| `a_post_that_was_withheld_is_sent…` holds the posts up, where it froze the member. | It needs 100 batches, for which no member may stand still. It also counts the posts that pile up, as the first story did. |
+| The fleet's starved machine must fetch no post, where it had to fetch some. | The run and its audit are the same, and batches must be backed. The seeds of eight members or more still have to fetch. |

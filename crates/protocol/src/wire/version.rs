@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
 /// The version of the messages, of the configuration store's value, and of the layouts in registered memory.
-pub const PROTOCOL: u32 = 88;
+pub const PROTOCOL: u32 = 89;
 
 /// This build's version, as in `0.2.0+14.63`. After the release come the versions of the fabric and of the protocol, so
 /// two builds work together exactly if they agree from the `+` on.
