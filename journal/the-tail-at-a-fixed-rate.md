@@ -14,3 +14,110 @@ The first race left these, which again need real slow machines.
 
 5. Do slow members lag because their posts are withheld, and is that what stops everybody?
 6. What happens on a slow machine around a rebuild (bug 462), and how soon does service return after a rack?
+
+And the last look asks for the figures themselves.
+
+7. In turn with `acc21263`, what are the waits at 6 million moves a second on 2 billion records, and what do a closed loop, the redo log, large calls and `louvain` make?
+
+## How the races ran
+
+Earlier races gave each setting three or four turns, and the turns differed by more than the settings did. Here [every setting was drawn anew](other-paths/tail-races.patch) for each turn of 1.5 s, of which the last 0.9 s counted.
+So each had about 50 turns for and 50 against, in one run of 165 s. The tables give a robust fit of each figure's logarithm to all settings at once, beside a slow drift. A cell is a change in percent, and is bold beyond two standard errors.
+Of so many cells, one in twenty is bold by chance.
+
+Both races ran `moves` on 64 machines of 8 cores, with 512 million records, 6.4 million visits a second offered, a window of 3,072, TLS and no redo log. Neither had a violation.
+*Quick* machines are all but the twelve that lost most time to their hosts around that turn, and *slow* ones the worst four.
+
+**Nine minutes of the first cluster were wasted,** since its machines had no etcd, and the script waited for that until its time limit. It now has to be running within 25 s.
+Before that, a local trial had shown that `scripts/one-of-many` could found no cluster at all since [rule P22](rules-of-disks.md).
+
+## The first race, and where its time went
+
+This draw lost 8% of its time, and its slow machines 50%. With all settings mixed it committed 5.64 million moves a second, at 105 ms for the typical one and **789 ms** for the slowest 1%.
+
+| Phase | The limit | Half / 90% / all done, s | Computing | Sending | On disk | Stolen | Waiting | What for, and why the last were last |
+| --- | --- | --- | --: | --: | --: | --: | --: | --- |
+| Load | 10 s | 50 / 54 / **70** | 10% | 17% | 0 | 9% | 63% | Commits. The last three lost 33 to 44% to their hosts. |
+| Move | 42 ms a move | 105 ms | 27% | 24% | 0 | 8% | 40% | As means: 10 ms in the queue, 20 for the lock, 40 for the posts, 58 for the commit. |
+| Audit | 3 s | 13.0 / 13.1 / 13.4 | 6% | 9% | 0 | 3% | 83% | Reads. |
+
+The limits are counted [as before](where-the-time-goes.md#before-the-new-engine). The move's is what the design allows: two waits of 9 ms for sweeps and cuts, and its hops.
+
+**The typical turn's p99 was 392 ms, so half of the figure came from a few seconds.** We had looked only at locks and slow machines, and had missed this.
+
+| What stopped everybody | How often | For how long | Why |
+| --- | --: | --- | --- |
+| A map for "steadier machines" | 2 | 1.1 to 1.3 s | Some primaries had become late, though no lock has waited for one since [a lock is two words](two-lock-words.md). |
+| A member was set aside, and came back 4 s later. | 2 and 2 | 0.6 to 2.2 s | It had fallen 2 s behind the cuts. |
+| The writers ran out of places. | 5 | 0.1 to 0.3 s | Four of these came with a slow member's warning that a cut had waited half a second for posts. That the places ran out is our reading. |
+
+A stop catches a window of moves, which is 0.17% of such a run. So six of them are the whole 1%. From the seal to the opening took 0.7 to 1.0 s where a member that lagged had to stay, and 0.3 s where it was left out.
+
+The laggards' threads were not busy: the node's own ran for a fifth of the time. But a writer withheld its posts from any member that owed it eight answers, which at 90 batches a second is any trip over 90 ms.
+Such a member then had to fetch the same bytes, from thirteen teams, in one slow trip after another, and applied nothing meanwhile.
+
+| Setting | p50 | p99 | Quick: p99 | lock | post | commit | Slow: p85 | trip |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| *The median turn, ms* | *103* | *392* | *223* | *8.5* | *34* | *56* | *482* | *44* |
+| **A contested lock's words in turn** | **−7** | **−12** | **−17** | −6 | −3 | **−10** | +3 | +7 |
+| The sequencer's machine makes no visits | **−6** | −2 | **−13** | −17 | −2 | **−5** | +7 | −4 |
+| A slow agent is written to less often | +1 | −7 | +2 | +3 | 0 | 0 | −8 | −7 |
+| A sweep begins with the slowest agents | −3 | −4 | −6 | −3 | −3 | **−6** | −9 | −3 |
+| A late post is timed from the first answers | +2 | +6 | −4 | −17 | **−5** | **+9** | +8 | 0 |
+| It is copied at once | +2 | +2 | +4 | −16 | **−6** | +5 | +5 | 0 |
+| A late partner gets no copies | −2 | −4 | +2 | +13 | 0 | −4 | −7 | +8 |
+| Uncontested locks avoid members that have been late | +2 | −8 | 0 | −15 | +1 | +4 | +1 | −4 |
+| All locks do | **+7** | +3 | **+26** | −14 | +4 | **+8** | −8 | −7 |
+| 32 batches in a commit's time, and not 12 | +3 | +10 | **+15** | **+48** | +1 | −2 | +9 | +3 |
+| Cuts 19 ms apart, and not 13 | +4 | +6 | +10 | +10 | −1 | **+7** | +3 | −2 |
+| Pressing writes 12 ms apart, and not 7 | −3 | +1 | −1 | −2 | **−6** | −1 | −4 | −6 |
+| Sweeps may slow to half, as they do, against not at all | **−5** | −8 | −5 | +5 | **−5** | **−7** | −2 | **−8** |
+| The relay and the steward of updates on one core | **+10** | −3 | +7 | +5 | **+17** | +6 | −4 | −3 |
+| All the node's threads on three cores | **+18** | +10 | **+17** | +14 | **+22** | **+19** | **+20** | **−11** |
+| *One standard error* | *2* | *6* | *7* | *12* | *2* | *3* | *8* | *5* |
+
+- **Sparing the sequencer's machine its visits took 3 ms off a commit,** where the fleet had promised 12 to 19. So nothing was moved off that link.
+- **A slow machine waits in its link, and not for its threads.** Its relay overslept a timer by 2 ms, against 0.3, but its trips took 44 ms, against 8. We had guessed that waking an idle core was the cost, and that threads on one core would spare it. They lost.
+- To halve a slow machine's visits showed nothing, but that trial was void. Those machines had a backlog of up to a minute, so their windows stayed full.
+- Turns shorten the commit too, probably because fewer losers end at the combiner.
+
+A closed loop with a window of 5,000 on 128 million records followed, with the settings still mixed. Its median turn made 7.8 million moves a second, at 160 and 512 ms. It had four changes of map in 33 s, and too few turns for a fit.
+It was cut off by its time limit after the audit, so it printed no result.
+
+## The second race
+
+This build always took turns, and changed no map for the primaries' sake. The draw was much better: it lost 7%, but its slow machines only 26%.
+With all settings mixed it committed 5.96 million moves a second, at 62 and **175 ms**. The map did not change while it was measured.
+
+| Setting | p50 | p99 | Quick: lock | post | Slow: p85 | post | The worst member's lag | Fetches |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| *The median turn* | *61 ms* | *165* | *3.7* | *23* | *145* | *47* | *1.5 cuts, plus one* | *29 a second* |
+| **Posts are withheld from 96 answers on, and not 8** | −1 | +2 | −1 | −1 | +5 | **+8** | **−30** | **−83** |
+| A member waits 60 ms before it fetches | −1 | −5 | +1 | +1 | −8 | −6 | **+56** | **−49** |
+| 12 batches in a commit's time, as it is, against 6 | **−4** | −3 | **−37** | **−4** | −5 | −4 | +15 | **+77** |
+| A late post is timed from the first answers | −1 | +1 | −2 | **−4** | **+8** | +3 | **+20** | **+132** |
+| A sweep begins with the slowest agents | 0 | +2 | −1 | −2 | 0 | −1 | −7 | +3 |
+| A late partner gets no copies | −1 | −3 | +1 | −1 | −4 | −5 | +7 | +20 |
+| Uncontested locks avoid members that have been late | 0 | +1 | **−6** | 0 | +2 | +1 | −8 | −25 |
+| Pressing writes 12 ms apart | +1 | 0 | +2 | 0 | +1 | +1 | −13 | −7 |
+| Reservations last up to 500 ms, and not 250 | −1 | −2 | −2 | −1 | 0 | 0 | −6 | −4 |
+| No contested record is reserved | −1 | −1 | **+4** | −1 | −1 | −4 | **−15** | −32 |
+| Sweeps may slow to a third | +1 | +1 | +1 | +1 | +1 | −1 | −6 | −11 |
+| *One standard error* | *1* | *3* | *2* | *1* | *4* | *3* | *8* | *27* |
+
+The first two settings changed only every fourth turn, so their errors are up to twice as large.
+
+## What was kept
+
+| Change | What it gained by itself |
+| --- | --- |
+| A writer that has met a rival at a record in the last 3 s asks for its words in turn. | 12% of the typical turn's p99, 17% on quick machines, and 7% of the typical move. |
+| A member is sent its posts until it owes 96 answers. | Five sixths of the fetches, and 30% of the worst lag. The waits did not move on that draw, where nobody lagged far. So **that it prevents the stops is inferred, and not shown.** |
+| Where locks go round, only the sequencer's lateness is worth a map. | Two of the first race's six changes of map. It could not take turns within a run. |
+
+In the fleet, with equal shares, the p99 was 628 and 649 ms on two seeds. Turns alone gave 579 and 666, and with the posts 467 and 471. Its slow machines are worse than any real ones were.
+
+**The trial of turns had two holes, which no race showed.** A story found that a lone hold waited for good at a first replica that was frozen, since its one request had no other to be timed by. And a first replica that lags keeps the word of a holder who has long finished.
+A hold now goes on to the other words in both cases.
+
+To keep copies from a late partner gained 3 to 4% in both races, which is one standard error. It needs one more timer, and was left out.

@@ -10,3 +10,4 @@ These patches are not in the product, and may need work before they apply.
 - `kept-tallies.patch` has a visit of `louvain` that waits for totals keep its sums. [It gained nothing](../cheaper-meetings.md).
 - `last-level-for-one.patch` gives the last few vertices of a large graph to one worker, and uses samples in fresh runs too. [It was slower](../cheaper-meetings.md).
 - `one-write-a-poll.patch` has a poll receive before it sends, behind a switch that the patch lacks. [It gained nothing](../where-the-cycles-go.md).
+- `tail-races.patch` draws a dozen settings anew in each turn of a run, and fits each turn's waits to them. It has the trials in the simulated fleet too. [Three changes were kept](../the-tail-at-a-fixed-rate.md).
