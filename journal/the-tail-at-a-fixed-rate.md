@@ -49,7 +49,7 @@ The limits are counted [as before](where-the-time-goes.md#before-the-new-engine)
 | --- | --: | --- | --- |
 | A map for "steadier machines" | 2 | 1.1 to 1.3 s | Some primaries had become late, though no lock has waited for one since [a lock is two words](two-lock-words.md). |
 | A member was set aside, and came back 4 s later. | 2 and 2 | 0.6 to 2.2 s | It had fallen 2 s behind the cuts. |
-| The writers ran out of places. | 5 | 0.1 to 0.3 s | Four of these came with a slow member's warning that a cut had waited half a second for posts. That the places ran out is our reading. |
+| The writers ran out of places. | 5 | 0.1 to 0.3 s | Three of these came with a slow member's warning that a cut had waited half a second for posts. That the places ran out is our reading. |
 
 A stop catches a window of moves, which is 0.17% of such a run. So six of them are the whole 1%. From the seal to the opening took 0.7 to 1.0 s where a member that lagged had to stay, and 0.3 s where it was left out.
 
@@ -91,7 +91,7 @@ With all settings mixed it committed 5.96 million moves a second, at 62 and **17
 
 | Setting | p50 | p99 | Quick: lock | post | Slow: p85 | post | The worst member's lag | Fetches |
 | --- | --: | --: | --: | --: | --: | --: | --: | --: |
-| *The median turn* | *61 ms* | *165* | *3.7* | *23* | *145* | *47* | *1.5 cuts, plus one* | *29 a second* |
+| *The median turn* | *61 ms* | *165* | *3.7* | *23* | *145* | *47* | *0.5 cuts* | *29 a second* |
 | **Posts are withheld from 96 answers on, and not 8** | −1 | +2 | −1 | −1 | +5 | **+8** | **−30** | **−83** |
 | A member waits 60 ms before it fetches | −1 | −5 | +1 | +1 | −8 | −6 | **+56** | **−49** |
 | 12 batches in a commit's time, as it is, against 6 | **−4** | −3 | **−37** | **−4** | −5 | −4 | +15 | **+77** |
@@ -105,7 +105,7 @@ With all settings mixed it committed 5.96 million moves a second, at 62 and **17
 | Sweeps may slow to a third | +1 | +1 | +1 | +1 | +1 | −1 | −6 | −11 |
 | *One standard error* | *1* | *3* | *2* | *1* | *4* | *3* | *8* | *27* |
 
-The first two settings changed only every fourth turn, so their errors are up to twice as large.
+The first two settings changed only every fourth turn, so their errors are up to twice as large. The lag was fitted with one cut added.
 
 ## What was kept
 
