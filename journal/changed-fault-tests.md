@@ -215,10 +215,11 @@ It now requires that the next run starts from one whole result. Another reader h
 
 ## Posts that are no longer withheld
 
-A slow member [is now sent its posts](the-tail-at-a-fixed-rate.md) until it owes 96 answers, where it was 8. Three tests had required the old number.
+A slow member [is now sent its posts](the-tail-at-a-fixed-rate.md) until it owes 96 answers, where it was 8. Three tests had required the old number, and a fourth had met its case by luck.
 
 | Change | Why its author finds it as strict |
 | --- | --- |
 | `a_member_that_stands_still_is_sent_few_posts…` is two stories. | One requires that the member catches up without a question. The other loses its posts, and keeps the old limit on questions. |
 | `a_post_that_was_withheld_is_sent…` holds the posts up, where it froze the member. | It needs 100 batches, for which no member may stand still. It also counts the posts that pile up, as the first story did. |
 | The fleet's starved machine must fetch no post, where it had to fetch some. | The run and its audit are the same, and batches must be backed. The seeds of eight members or more still have to fetch. |
+| `a_member_whose_partners_have_all_crashed…` also runs each script with two members standing still. | It keeps its 54 runs and its checks. With three, hardly an update is acknowledged, so only 5 of their crashes found a victim. They met the case three times before, and now never. The new runs meet it 15 times. |

@@ -139,10 +139,21 @@ fn node(seed: u64, index: u64) -> String {
     format!("Node({})", (seed + index * [1, 2, 4][seed as usize / 9 % 3]) % 9)
 }
 
-/// The first three stand still while updates are acknowledged.
+/// The first so many stand still.
+fn stalls(seed: u64, count: u64) -> String {
+    (0..count)
+        .map(|index| format!(r#"Strike(Stall(node: {}, lasts: "600ms")),"#, node(seed, index)))
+        .collect()
+}
+
+/// The first three do so while updates are under way. Few of those are acknowledged.
 fn three_lag(seed: u64) -> String {
-    let stall = |index| format!(r#"Strike(Stall(node: {}, lasts: "600ms")),"#, node(seed, index));
-    (0..3).map(stall).collect::<String>() + r#"Load, Wait("150ms"), Load, Await(ChangeIsUnsettled, "200ms"),"#
+    stalls(seed, 3) + r#"Load, Wait("150ms"), Load, Await(ChangeIsUnsettled, "200ms"),"#
+}
+
+/// The first two do so while updates are acknowledged.
+fn two_lag(seed: u64) -> String {
+    stalls(seed, 2) + r#"Load, Await(ChangeIsUnsettled, "200ms"),"#
 }
 
 /// Those three are left, and in every other run a fourth.
@@ -163,8 +174,8 @@ fn a_member_whose_partners_have_all_crashed_serves_nothing_old() {
     let crashes = |seed| {
         [crash("BackerOfUnsettled").repeat(3), crash("KeeperOfUnsettled").repeat(seed as usize % 3)].concat()
     };
-    let summary =
-        require_all_pass((0..54).map(|seed| among_nine(seed, &[three_lag(seed), crashes(seed / 3)])));
+    let scripts = |seed| [two_lag, three_lag].map(|lag| among_nine(seed, &[lag(seed), crashes(seed / 3)]));
+    let summary = require_all_pass((0..54).flat_map(scripts));
     require_several_times(&summary, &["operator: has a member whose partners have all crashed"]);
 }
 
