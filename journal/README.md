@@ -111,6 +111,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [trios.md](trios.md): few trios of replicas.
 - [two-lock-words.md](two-lock-words.md): a lock is any two of three words.
 - [waits-in-the-client.md](waits-in-the-client.md): the waits in the client.
+- [the-tail-at-a-fixed-rate.md](the-tail-at-a-fixed-rate.md): two races of many settings on 64 machines, the changes of map behind the slowest 1%, and what stands in the way.
 - [the-slowest-moves.md](the-slowest-moves.md): what the slowest moves and large calls wait for.
 - [where-the-time-goes.md](where-the-time-goes.md): where the time goes on 64 machines.
 - [failures-at-peak.md](failures-at-peak.md): failures at peak traffic.

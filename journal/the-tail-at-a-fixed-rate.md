@@ -121,3 +121,49 @@ In the fleet, with equal shares, the p99 was 628 and 649 ms on two seeds. Turns 
 A hold now goes on to the other words in both cases.
 
 To keep copies from a late partner gained 3 to 4% in both races, which is one standard error. It needs one more timer, and was left out.
+
+## The last look
+
+`b8e65f90` and `acc21263` took turns on one draw of 64 machines of 8 cores, with TLS. Each row is one run, in this order, and none had a violation. All but the calls had a window of 4,096, and only one had a redo log.
+One machine lost 59 to 68% of its time throughout.
+
+| Run | Build | Stolen | M moves/s | Move p50 / p99, ms | Queue, lock, post, commit | Changes of map while measured | Target |
+| --- | --- | --: | --: | --- | --- | --: | --- |
+| 2 billion records, 6.4 million visits offered for 180 s | New | 9% | 6.08 | 68 / **217** | 0, 8, 29, 36 | 1 | 200 ms: missed |
+| The same | `acc21263` | 9% | 6.02 | 75 / 508 | 4, 11, 32, 44 | 7 | |
+| A closed loop on 256 million, for 15 s | `acc21263` | 9% | 8.96 | 109 / 864 | 7, 24, 46, 51 | 1 | |
+| The same | New | 8% | **8.93** | 111 / **969** | 14, 35, 39, 50 | 1 | 10 million, 300 ms: missed |
+| `--call 4096` on 128 million, for 12 s | `acc21263` | 10% | 3.01 | 562 / 860 | 2, 26, 30, 55 | 0 | |
+| The same | New | 12% | **4.39** | 348 / 780 | 1, 27, 30, 28 | 0 | 5 million: missed |
+| The closed loop with the redo log | New | 8% | **8.91** | 107 / 948 | 17, 25, 39, 54 | 1 | Nine tenths: met |
+| 14 million visits offered on 128 million, window 8,192, for 10 s | New | 8% | 10.23 | 131 / 482 | 7, 43, 48, 51 | 0 | |
+
+- **The 217 against 508 flatters the changes.** The worst machine could not keep up with its share under either build, and made 0.7% of the moves, so they all fitted in the slowest 1%. During the run of `acc21263` a second machine was slow too, and the two made 1.5%.
+  What the changes can claim is that the cluster stood still for 0.5 s in place of 4.7, and that the worst machine was never set aside, where it had been twice, with two rebuilds. One run of each cannot say how much of that is the weather.
+- **That machine's backlog is a wait too.** It began 46% of its visits, so the slowest 1% of reads waited for 16 s from when they were due, and 63 s with `acc21263`.
+- In each closed loop the worst machine was set aside once, which stopped everybody for about a second. That catches 1.5% of so short a run, and so is its p99. The median tenth of a second made 10.0 million with the new build, and 9.9 with the old.
+- With the log, `durable` was 0.2 to 0.5 s behind until that member was set aside, and up to 1.2 s during the load. **Then it was up to 7.5 s behind,** until the member came back, and one update waited for 6.0 s. That is what is left of bugs 439 and 462.
+- **`louvain` was not measured.** The script had its other parts begin while the first was still founding the cluster, and they were refused. The first run with the log had failed too, for a folder that others could write. `acc21263` was not run with the log.
+
+| Phase of the new build's long run | The limit | Half / 90% / all done, s | Computing | Sending | On disk | Stolen | Waiting | What for, and why the last were last |
+| --- | --- | --- | --: | --: | --: | --: | --: | --- |
+| Load | 40 s | 70 / 81 / **96** | 18% | 21% | 0 | 6% | 55% | Commits. The last three lost 14 to 36%. |
+| Move | 42 ms a move | 68 ms | 28% | 23% | 0 | 9% | 39% | Sweeps and trips. A bare trip took 4.4 ms, and 73 for the slowest 1%. |
+| Audit | 13 s | 41.0 / 41.0 / 41.1 | 6% | 9% | 0 | 4% | 81% | The worst machine's reads. All end at a barrier. |
+
+With `acc21263` the load took 144 / 151 / 250 s, but the worst machine lost 62% then, and 28% in the first load.
+
+The three clusters were held for 413 core-hours, of which about 105 went on runs that failed for the scripts' sake.
+
+## On one machine
+
+ONE-MACHINE
+
+## What stands in the way
+
+1. **A slow machine's own link.** One that lost 59% had bare trips of 54 ms, and 211 for the slowest 1%. A move crosses that link four times, and its typical one took 566 ms. Two such machines make over 1% of the moves, and then decide the p99.
+   No pacing of its writes, or of those to it, moved its waits by more than a tenth. The cure would be two crossings, with its workers using another machine's steward. But a steward's notices rest on a pipe that outlives a crash (S2), so that is a change to the core, and needs a model first.
+2. **A change of map stops all writers for 0.3 to 2 s,** and the more, the slower the member that has to stay. At a fixed rate with a window of 4,096, five of them in three minutes are the whole 1%. A member that loses two thirds of its time still falls 2 s behind at 10 million moves a second.
+3. **Past 10 million, the links queue.** With twice the window and 14 million visits offered, the cluster read 84 million records and made 10.2 million moves a second, and a read's first trip took 50 ms in place of 29. The cores were 35% idle, and no thread of ours took over 0.8 of one:
+   0.59 for the steward of updates, 0.51 for that of reads, and 0.35 for the relay. The tunnel's threads waited for a core 2.6 times as long as they ran. The stewards would be next, at about 15 million, by proportion. Four times the window was not tried.
+4. **A large call waits for a slow machine's locks.** By arithmetic it meets dozens that such machines hold on records which are too rare for any writer to remember. So no hint can help, and it goes at their pace.

@@ -20,5 +20,6 @@ The rates are those of `farline bench` on a cluster of `farline up`, since its o
 A crash was SIGKILL for all five nodes, so the page cache stayed warm.
 
 **The wait for the first update is too long.** The disk could write three copies of 1 GiB in about 2 s, and the aim was twice that. P21 adds 7 s, and 2 s in the two best runs. Where they go has not been traced.
+One later run on another machine, with as many records, waited 2.2 s after its first map: 1.3 s for the copies of 122 shards, and 0.9 s for a durable cut. So the 7 s did not repeat there.
 
 **A wrong guess.** On a busy machine, [the order by age](oldest-first.md) had seemed to take `contended` from 137 to 97 thousand a second. That was noise.
