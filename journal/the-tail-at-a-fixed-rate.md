@@ -164,6 +164,6 @@ ONE-MACHINE
 1. **A slow machine's own link.** One that lost 59% had bare trips of 54 ms, and 211 for the slowest 1%. A move crosses that link four times, and its typical one took 566 ms. Two such machines make over 1% of the moves, and then decide the p99.
    No pacing of its writes, or of those to it, moved its waits by more than a tenth. The cure would be two crossings, with its workers using another machine's steward. But a steward's notices rest on a pipe that outlives a crash (S2), so that is a change to the core, and needs a model first.
 2. **A change of map stops all writers for 0.3 to 2 s,** and the more, the slower the member that has to stay. At a fixed rate with a window of 4,096, five of them in three minutes are the whole 1%. A member that loses two thirds of its time still falls 2 s behind at 10 million moves a second.
-3. **Past 10 million, the links queue.** With twice the window and 14 million visits offered, the cluster read 84 million records and made 10.2 million moves a second, and a read's first trip took 50 ms in place of 29. The cores were 35% idle, and no thread of ours took over 0.8 of one:
+3. **Past 10 million, the links queue.** With twice the window and 14 million visits offered, the cluster read 84 million records and made 10.2 million moves a second, and a read's first trip took 50 ms in place of 29. The cores were 35% idle, and on the median machine no thread of ours was near a whole one:
    0.59 for the steward of updates, 0.51 for that of reads, and 0.35 for the relay. The tunnel's threads waited for a core 2.6 times as long as they ran. The stewards would be next, at about 15 million, by proportion. Four times the window was not tried.
 4. **A large call waits for a slow machine's locks.** By arithmetic it meets dozens that such machines hold on records which are too rare for any writer to remember. So no hint can help, and it goes at their pace.
