@@ -200,3 +200,5 @@ The new rig `Machines` waits for a first `sync` once it has founded its cluster,
 | Change | Why its author finds it as strict |
 | --- | --- |
 | `updates_that_wait_in_the_combiner_when_their_writer_is_evicted_happen_once` has a new cluster for each scene, and a writer that moves only in calls. | It has the same faults, checks and limit. A scene in which the updates stay in the combiner now fails it, unless the map has changed or the holder's 0.8 s have passed. It used to be played again in silence. A new story has the same case without a clock, for a first drop and a later one. |
+| `Sandbox::processes` returns only when those that are ending have ended. | It returns the same list, which it takes before it waits. |
+| The examiner's deserter gives up its place after stages 1, 7 and so on, and not 6, 12 and so on. | The rounds, limits and checks are the same, and the whole fence meets more desertions. |

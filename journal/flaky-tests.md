@@ -55,7 +55,7 @@ Seeds 31000400306, 31000401641 and 31000402887 now pass. 31000401803 still faile
 
 ## After a failure in CI
 
-At `a657b990` CI failed in one test, on a machine that lost 5% of its time to its host. Here that is imitated by a busy loop on each core, at nice -20, in bursts of 10 to 300 ms.
+At `a657b990` CI failed in one test, on a machine that lost 5% of its time to its host. Here that is imitated by a busy loop on each core, in bursts of 10 to 300 ms.
 
 ### The evicted writer's updates
 
@@ -71,3 +71,34 @@ At `a657b990` CI failed in one test, on a machine that lost 5% of its time to it
 - **No later scene could succeed.** Since [the order by age](oldest-first.md), every drop but an epoch's first waits for the combiner's earlier work. The holder was evicted after 0.8 s, and the updates then went first, as they should. Each scene now has a new cluster.
 
 **Wrong guess.** The first miss was put down to a change of map. A check that a miss has such an excuse failed twice in 150 runs, and showed the race.
+
+Without the combiner's `abandon`, both the new test and a new story of the same case fail.
+
+### The search for others
+
+**The first busy loops found nothing.** At nice -20 they held a thread that wakes up for 28 ms at most, and the counts above are with those. They then got real-time priority, and pinned a fifth of the tests' threads to their core for each burst, as a host does.
+Up to ten tests shared five cores. A run of the suite without that says little of a test that fails once in a hundred.
+
+| Tests | Time stolen | Runs | Failures |
+| --- | --- | --: | --: |
+| Rust tests that use under 0.4 cores | 10%, 25% and 30% | 604, 568 and 604 | 0, 3 and 4 |
+| Those that use up to 1.8 | 8 to 10% | 815 | 3 |
+| The clients' and the keyed tables' again | 12% | 162 | 1 |
+| 36 of the 80 that use more, and none of the witness | 10% | 36 | 0 |
+| Python on the dev build, the files and the four walks, all at once | 12% | 1 | 0 |
+| C, and Slurm | 10% | 2 and 1 | 0 |
+
+Two more failed through the harness. Its tests had no process group of their own, so a stopped child got SIGHUP when the shell ended. That could also be the member above that ended without a word.
+The known step was only read: all that must always fail there are stories, but for one script that counts bytes.
+
+| Test | Cause | What was done |
+| --- | --- | --- |
+| `fence::without::the_eviction_at_a_drop` | Only a desertion shows the lack of R14. That came after six stages, and a round's processes live for six or seven. So on a slightly slower machine no round could succeed. | It now comes after the first stage too. With 30% stolen, 0 rounds of 24 had shown it, and now 10 do. With 8% it was 9 of 12, and is 17 of 18. |
+| `start::without_a_log_the_records_come_back…` | A killed process loses its environment, by which the sandbox finds it, before its lock and its port. `farline start` then said that the machine had been started already. | The sandbox waits for processes that are ending. With a thread of a supervisor and of its node kept from running, 2 runs of 2 failed before, and none of 2 after. |
+| `stopping::a_stop_whose_command_is_killed…` | [Bug 518](bugs/bug-518-new-maps-prolong-a-stop.md), by reading. | It is fixed. |
+| `outlasting::drains_at_once_of_all…` | [Bug 520](bugs/bug-520-drains-overtake-each-others-checkpoints.md). | Nothing. |
+| Two in `client/away.rs`, and one each in `short_stops.rs` and `deadlines.rs` | They end with `Paused`. A client takes any wait of over 250 ms for a core to be a stop, as it is meant to, and these tests keep an update open for seconds. | Nothing, since an excuse would loosen them. With bursts of up to 120 ms and 25% stolen, those files passed 132 runs of 132. **A host that takes a core for longer can still fail them.** |
+| `stalls::a_relay_on_trial_is_left…` | It left a relay for being late, which with 30% stolen it probably was. | Nothing. |
+| `metrics::health_and_the_log_follow…` | No log said "members are late or gone", once, with 30% stolen. The cause was not found. | Nothing. It passed 150 further runs. |
+
+**Wrong guesses.** The test of `start` kills three supervisors in turn, but gaps of up to 2 s between the kills did not make it fail more often. The search without R14 looked like another scene that a first miss spoils, but its rounds are independent.
