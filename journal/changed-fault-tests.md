@@ -223,3 +223,5 @@ A slow member [is now sent its posts](the-tail-at-a-fixed-rate.md) until it owes
 | `a_post_that_was_withheld_is_sent…` holds the posts up, where it froze the member. | It needs 100 batches, for which no member may stand still. It also counts the posts that pile up, as the first story did. |
 | The fleet's starved machine must fetch no post, where it had to fetch some. | The run and its audit are the same, and batches must be backed. The seeds of eight members or more still have to fetch. |
 | `a_member_whose_partners_have_all_crashed…` also runs each script with two members standing still. | It keeps its 54 runs and its checks. With three, hardly an update is acknowledged, so only 5 of their crashes found a victim. They met the case three times before, and now never. The new runs meet it 15 times. |
+| `Sandbox::processes` returns only when those that are ending have ended. | It returns the same list, which it takes before it waits. |
+| The examiner's deserter gives up its place after stages 1, 7 and so on, and not 6, 12 and so on. | The rounds, limits and checks are the same, and the whole fence meets more desertions. |
