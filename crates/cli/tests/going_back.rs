@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use common::{PATIENCE, Sandbox, json, signal, succeed, wait_until};
 use farline::{Client, CommitStep, Comparison, Error, Field, Options, Outcome, Schema, Table, Type, Update};
+use farline_admin::Restore;
 use farline_admin::local::LocalCluster;
 use farline_group::{Group, Plan};
 use machines::Machines;
@@ -152,6 +153,22 @@ fn so_does_one_after_the_restart_unless_it_only_makes_a_copy() {
         lab.run("table rename t u");
         assert!(has_lost(third.tables()));
     }
+}
+
+#[test]
+#[ignore = "a known issue: a sync that has failed passes for logs that are behind"]
+fn a_restore_does_not_succeed_if_a_power_cut_overtakes_its_sync() {
+    let mut lab = Lab::start(true);
+    let name = lab.checkpoint().rsplit(' ').next().map(str::to_owned);
+    let (cluster, restore) =
+        (lab.cluster.name().to_owned(), Restore { checkpoint: name, force: true, ..Restore::default() });
+    let ending = farline_admin::restore(&cluster, &restore, |progress| {
+        if progress.stage == "syncing" {
+            lab.cut_power_and_start();
+        }
+    });
+    assert!(matches!(ending, Err(Error::Partial(_))), "{ending:?}");
+    farline_admin::restore(&cluster, &restore, |_| {}).unwrap();
 }
 
 #[test]
