@@ -134,6 +134,9 @@ pub(crate) fn replace_tables(
         return Err(Error::Invalid(RestoreCommand::refusal(name)));
     }
     let (cluster, (_, table_changes)) = client.description().metadata_version();
+    // The logs give the old tables up as soon as they have the cut that drops them.
+    let has_tables = !client.description().tables.is_empty();
+    let mut are_copies_due = restore.force && has_tables && logs::may_have_saved(client);
     Reservation::during(client, |client, reservation| {
         // Checking takes long, and a checkpoint that is confirmed meanwhile removes the one before.
         let (sources, reserved) = loop {
@@ -146,8 +149,18 @@ pub(crate) fn replace_tables(
             let reserved = Instant::now();
             state.or(wanted.named).map(|state| reservation.take(client, &nodes, state)).transpose()?;
             match sources::find(client, &nodes, wanted, &restore.from, checked, observe)? {
-                sources if Some(sources.state) == state => break (sources, reserved),
-                sources => checked = Some(sources),
+                sources if Some(sources.state) == state && !are_copies_due => break (sources, reserved),
+                sources => {
+                    if Some(sources.state) == state && std::mem::take(&mut are_copies_due) {
+                        sources.make_up_copies(
+                            client,
+                            (&nodes, &restore.from),
+                            "drop the tables",
+                            observe,
+                        )?;
+                    }
+                    checked = Some(sources);
+                }
             }
         };
         observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
@@ -266,6 +279,7 @@ fn serving_cluster(
             Err(error) => return Err(error),
         }
     }
+    bootstrap::withdraw_lapsed_permit(&mut config_store)?;
     let ((_, now), forerunner) = (read_configuration(&mut config_store)?, surveyed::forerunner(&first));
     // A cluster that has come back from the logs has the very tables that the command was meant to give up.
     let is_continued = now.map().is_some_and(|map| map.has_come_back() && !now.is_for_restore)

@@ -2,6 +2,7 @@
 
 use super::last_stop::{self, Found, names};
 use super::members;
+use crate::copies::{self, Occasion};
 use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
@@ -31,6 +32,25 @@ pub struct Sources {
     pub damage: BTreeSet<String>,
     /// The other confirmed checkpoints.
     pub others: Vec<StateId>,
+}
+
+impl Sources {
+    /// P16: the redo logs outlast any two disks, so a checkpoint must too before it takes their place. The operator can
+    /// `give_up` what they have first.
+    pub fn make_up_copies(
+        &self,
+        client: &mut Client,
+        (nodes, from): (&[SocketAddr], &[PathBuf]),
+        give_up: &str,
+        observe: &mut dyn FnMut(Progress),
+    ) -> Result<()> {
+        let shortage = copies::make_up(client, nodes, Occasion::Restore(self.state, from), observe)?;
+        shortage.map_or(Ok(()), |shortage| {
+            Err(Error::Failed(format!(
+                "nothing was restored, and the redo logs are kept, since {shortage}; mend that, or first {give_up}"
+            )))
+        })
+    }
 }
 
 /// What is asked for.

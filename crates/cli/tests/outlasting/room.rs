@@ -6,13 +6,14 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
+use farline_protocol::map::Configuration;
 use rustix::process::Signal;
 
 use crate::common::{Sandbox, calm_map, signal, succeed, wait_until};
 use crate::etcd_server::{EtcdServer, free_endpoint};
 
 /// Every shard has some of the table's records.
-const RECORDS: usize = 100_000;
+pub const RECORDS: usize = 100_000;
 
 pub struct Room {
     pub etcd: EtcdServer,
@@ -84,6 +85,11 @@ impl Room {
         said(&mut self.farline("status"))
     }
 
+    pub fn stored(&self) -> Configuration {
+        let (_, bytes) = self.etcd.cluster("lab").config_store().read().unwrap().unwrap();
+        Configuration::from_stored(&bytes).unwrap()
+    }
+
     pub fn serves(&self) -> bool {
         self.farline("status").output().unwrap().status.success()
     }
@@ -99,10 +105,15 @@ impl Room {
     }
 
     /// Gives every record this value.
-    pub fn confirm(&self, value: u64) {
+    pub fn load(&self, value: u64) {
         fs::write(self.sandbox.path("t.csv"), "a\n".to_owned() + &format!("{value}\n").repeat(RECORDS))
             .unwrap();
         self.run("load t t.csv");
+    }
+
+    /// The same, and waits until that is on the disks.
+    pub fn confirm(&self, value: u64) {
+        self.load(value);
         calm_map(&self.name());
         self.run("sync");
     }

@@ -212,7 +212,7 @@ impl Sequencer {
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
         self.publish(control::CLOCK, shared.now.as_millis() as u64);
-        self.publish(control::WRITERS, self.sessions.writers_word());
+        self.publish(control::WRITERS, self.sessions.writers_word(self.combiner.kept_writers()));
         if !applier.is_applying() {
             shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
         }
@@ -380,6 +380,7 @@ impl Sequencer {
         while let Some(cut) = self.spreading.take_settled() {
             self.settled = Some(cut.number).filter(|_| role.map.makes_cuts());
             self.sessions.cut_settled(shared.now);
+            shared.strain.note_cut_settled();
             self.count_everywhere(shared, cut.number);
             let combiners = cut.advances.iter().find(|advance| advance.writer_id == COMBINER_ID);
             self.combiner.cut_settled(combiners.map(|advance| advance.batch));
