@@ -219,6 +219,12 @@ def test_a_gone_communitys_number_is_not_given_again_on_any_later_day(cluster, k
     assert find(cliques(1, 4), alone).tolist() == [0, 4, 4, 4]
 
 
+def test_the_last_of_the_levels_knows_of_a_gone_number_as_the_labels_do(cluster):
+    merged = farline.communities(cliques(0, 4), initial=[0, 0, 0, 1], cluster=cluster, workers=1)
+    grown = farline.communities(cliques(0, 4, 8), initial=merged.levels[-1], cluster=cluster, workers=1)
+    assert grown.labels.tolist() == [0] * 4 + [2] * 4
+
+
 def test_initial_may_know_no_vertex_with_an_edge_and_its_numbers_are_not_given_again(cluster):
     edges = [(0, 1), (1, 2), (2, 0), (3, 4), (4, 5), (5, 3), (5, 6)]
     for initial, labels in [

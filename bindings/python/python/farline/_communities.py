@@ -63,7 +63,7 @@ def communities(
         alone = np.arange(count, dtype=np.int64)
         if earlier is not None:
             alone = _with_loners(earlier, first_free, alone[:0], alone[:0])
-        return Communities(_with_note(alone, first_free), alone[np.newaxis], 0.0)
+        return _with_note(alone[np.newaxis], first_free, 0.0)
     name = None if cluster is None else os.fspath(cluster)
     options = {"resolution": resolution, "seed": seed, "workers": workers, "cluster": name}
     with NO_FORK:
@@ -94,7 +94,7 @@ def communities(
         first_new = int(earlier[known].max(initial=-1)) + 1
         numbers = np.where(numbers < first_new, numbers, numbers - first_new + first_free)
         levels[-1] = _with_loners(earlier, first_free, rows[:, 0], numbers)
-    return Communities(_with_note(levels[-1], first_free), levels, modularity)
+    return _with_note(levels, first_free, modularity)
 
 
 def _earlier(initial: ArrayLike, count: int) -> tuple[NDArray[np.int64], int]:
@@ -108,11 +108,11 @@ def _earlier(initial: ArrayLike, count: int) -> tuple[NDArray[np.int64], int]:
     return labels, max(notes.get(NEXT_NUMBER, 0), int(given.astype(np.int64).max(initial=-1)) + 1)
 
 
-def _with_note(labels: NDArray[np.int64], first_free: int) -> NDArray[np.int64]:
+def _with_note(levels: NDArray[np.int64], first_free: int, modularity: float) -> Communities:
     """As the command's note beside a file, this is there only if the labels do not show where to go on."""
-    if first_free <= labels.max(initial=-1) + 1:
-        return labels
-    return labels.view(np.dtype(np.int64, metadata={NEXT_NUMBER: first_free}))
+    if first_free > levels[-1].max(initial=-1) + 1:
+        levels = levels.view(np.dtype(np.int64, metadata={NEXT_NUMBER: first_free}))
+    return Communities(levels[-1], levels, modularity)
 
 
 def _known(earlier: NDArray[np.int64], edges: NDArray[Any]) -> NDArray[np.int64]:
