@@ -21,6 +21,9 @@ In a folder, the copy of a part that had no file yet is found too.
 
 To keep the shared draft would save the copying, but a part that fails removes that, and must, so that a late worker has nothing to rename. To finish the renaming in the next run's first stage would change its `--from`, after which it could not be resumed.
 
+**That fix had a bug,** which a tester (a model) found. Workers take turns at the lines of equal files, and equal old files with one copy each passed for equal. So of three parts that each had the whole earlier result,
+two read half of their own copies, and 346 of 6,000 vertices got new numbers. The copies' checksums now count too, as `parts_that_had_the_same_file_each_read_all_of_their_own_copy` shows.
+
 **Left.** Until the command is run again, other programs see one file of each day, as they do with logs. The manifest shows that. A `--from` that is a pipe leads to no copy.
 A restore of a checkpoint from the middle of a run is still refused until the run is discarded, which loses nothing.
 

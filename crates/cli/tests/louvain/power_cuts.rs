@@ -56,8 +56,34 @@ fn the_daily_command_does_not_wait_for_a_node_that_keeps_no_log() {
     assert_eq!(scene.read("out").lines().count(), 6);
 }
 
-/// Starts two parts that replace their `--from`, and cuts the power once these of them have done so.
-fn cut_after(scene: &mut Scene, machines: &mut Machines, commands: &[String; 2], replaced: &[usize]) {
+fn triangles(count: usize) -> String {
+    (0..3 * count).map(|it| format!("v{it} v{}\n", it / 3 * 3 + (it + 1) % 3)).collect()
+}
+
+fn commands<const PARTS: usize>(from: &str) -> [String; PARTS] {
+    let command = format!(
+        "louvain graph --from {from} --out out/PART --workers 1 --run daily --parts {PARTS} --part PART"
+    );
+    std::array::from_fn(|part| command.replace("PART", &part.to_string()))
+}
+
+#[track_caller]
+fn assert_starts_from(scene: &Scene, commands: &[String], known: usize) {
+    for part in Vec::from_iter(commands.iter().map(|it| scene.start(it))) {
+        let output = part.wait_with_output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        let is_whole = said.lines().any(|it| it.starts_with(&format!("{known} vertices start in their")));
+        assert!(output.status.success() && is_whole, "{commands:?} should know {known}: {said}");
+    }
+}
+
+/// Starts parts that replace their `--from`, and cuts the power once these of them have done so.
+fn cut_after<const PARTS: usize>(
+    scene: &mut Scene,
+    machines: &mut Machines,
+    commands: &[String; PARTS],
+    replaced: &[usize],
+) {
     let lead = |command| {
         let mut run = scene.start_stepped(command);
         let held = std::iter::from_fn(|| run.next_report()).find(|it| matches!(it.report, Report::Replacing));
@@ -87,9 +113,6 @@ fn without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from()
     let (cluster, mut machines) = Machines::found(false);
     let mut scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
     std::fs::create_dir(scene.sandbox.path("out")).unwrap();
-    let triangles = |count: usize| {
-        String::from_iter((0..3 * count).map(|it| format!("v{it} v{}\n", it / 3 * 3 + (it + 1) % 3)))
-    };
     // Each cut is on a day with 2,000 more triangles, which is enough for both parts to have some.
     // A part is given its own file, or the folder with both. With `out/`, part 1 is new, and has no file yet.
     let stories: [(&[&[usize]], _, _); 6] = [
@@ -101,12 +124,7 @@ fn without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from()
         (&[&[0], &[1]], "out/PART", 12_000),
     ];
     for (cuts, from, known) in stories {
-        let commands = [0, 1].map(|part| {
-            format!(
-                "louvain graph --from {from} --out out/PART --workers 1 --run daily --parts 2 --part PART"
-            )
-            .replace("PART", &part.to_string())
-        });
+        let commands = commands::<2>(from);
         scene.write("out/0", "v0 5\n");
         scene.write("out/1", "v29 6\n");
         if from == "out/" {
@@ -117,11 +135,7 @@ fn without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from()
             scene.write("graph", &triangles(2000 * (day + 1)));
             cut_after(&mut scene, &mut machines, &commands, replaced);
         }
-        for output in commands.map(|it| scene.start(&it)).map(|it| it.wait_with_output().unwrap()) {
-            let said = String::from_utf8_lossy(&output.stderr);
-            let is_whole = said.lines().any(|it| it.starts_with(&format!("{known} vertices start in their")));
-            assert!(output.status.success() && is_whole, "after {cuts:?}: {said}");
-        }
+        assert_starts_from(&scene, &commands, known);
         let files = ["out/0", "out/1"].map(|it| scene.read(it));
         assert!(files.iter().all(|it| !it.is_empty()));
         let lines = files.concat();
@@ -129,4 +143,16 @@ fn without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from()
         assert_eq!((found.len(), found["v0"], found["v29"]), (6000 * cuts.len(), "5", "6"));
         assert!(["out/.0.new-0", "out/.1.new-0"].iter().all(|it| !scene.sandbox.path(it).exists()));
     }
+}
+
+#[test]
+fn parts_that_had_the_same_file_each_read_all_of_their_own_copy() {
+    let (cluster, mut machines) = Machines::found(false);
+    let mut scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
+    std::fs::create_dir(scene.sandbox.path("out")).unwrap();
+    (0..3).for_each(|part| scene.write(&format!("out/{part}"), "v0 5\nv29 6\n"));
+    scene.write("graph", &triangles(3000));
+    let commands = commands::<3>("out/PART");
+    cut_after(&mut scene, &mut machines, &commands, &[0]);
+    assert_starts_from(&scene, &commands, 9000);
 }

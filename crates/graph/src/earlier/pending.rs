@@ -36,7 +36,8 @@ struct Heading {
 /// One part's share of an earlier result.
 pub enum Source<'a> {
     File(&'a Entry),
-    Copy(PathBuf),
+    /// With its checksum.
+    Copy(PathBuf, String),
 }
 
 /// A file's place, with the copies that were to take it, oldest first.
@@ -103,7 +104,7 @@ pub fn sources<'a>(crew: &mut Crew, listings: &'a [Listing]) -> Result<Vec<Vec<S
         for copy in copies.into_iter().rev() {
             let (Heading { replaces, goes_with }, _) = open(&copy)?;
             if replaces.as_ref() == entry.map(|it| &own[it.path()]) && !goes_with.is_disjoint(&all) {
-                return Ok(Some(Source::Copy(copy)));
+                return checksum(&copy).map(|checksum| Some(Source::Copy(copy, checksum)));
             }
         }
         Ok(entry.map(Source::File))

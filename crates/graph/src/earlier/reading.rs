@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use farline_files::{Lines, quote};
+use twox_hash::XxHash3_64;
 
 use super::pending::{self, Source};
 use crate::Check;
@@ -19,8 +20,14 @@ pub struct Rows {
 /// Workers that have files with the same contents take turns at those, so every part may be given the whole result.
 pub fn read(crew: &mut Crew, listings: &[Listing]) -> Result<Rows> {
     let sources = pending::sources(crew, listings)?;
-    let copies = |sources: &Vec<Source>| sources.iter().filter(|it| matches!(it, Source::Copy(_))).count();
-    let own = Vec::from_iter(listings.iter().map(|it| it.files.digest).zip(sources.iter().map(copies)));
+    // Equal files may have copies that differ.
+    let digest = |(listing, sources): (&Listing, &Vec<Source>)| {
+        sources.iter().fold(listing.files.digest, |digest, source| match source {
+            Source::Copy(_, checksum) => XxHash3_64::oneshot_with_seed(digest, checksum.as_bytes()),
+            Source::File(_) => digest,
+        })
+    };
+    let own = Vec::from_iter(listings.iter().zip(&sources).map(digest));
     let all = crew.gather(own.clone())?;
     let mut rows = Rows::default();
     let outcome = sources.iter().zip(&own).try_for_each(|(sources, contents)| {
@@ -45,7 +52,7 @@ impl Rows {
         };
         for (_, source) in sources.iter().enumerate().filter(|it| !takes_whole || it.0 % readers == place) {
             match source {
-                Source::Copy(copy) => take(pending::lines(copy)?)?,
+                Source::Copy(copy, _) => take(pending::lines(copy)?)?,
                 Source::File(entry) => entry.read(check, |input| take(Lines::new(input, entry.name())?))?,
             }
         }
