@@ -22,8 +22,11 @@ A cluster that serves with no tables is told of an earlier cluster's checkpoint 
 So the command now also records the restore in the configuration store, as a stop does its will, after its order and before it loads. If it cannot, the restore ends as cut short.
 `status` takes that record for one more note, and names no checkpoint while the store does not answer. The notes on the disks stay, for a store that has gone back.
 
-A note in the name of a hard link would need no room, but fails on a read-only disk and on a node with no folder. To refuse a restore that no disk can note would deny it just when it is needed.
+A tester (a model) found that a store on a full disk then failed the restore only after the tables had gone. So the restore first writes the store's value back, and is refused with nothing changed if it cannot.
+acc21263 restored there. To go on unrecorded would bring this bug back, since a local cluster's store shares its disk with the checkpoints. The test is `a_restore_that_the_store_could_not_record_gives_nothing_up`.
 
-`not_even_if_no_disk_could_note_that_restore` brought back the record that had been given up, and now does not. The cost is one swap in the store for each restore. Its value has the new field `restored`, which is optional.
+A note in the name of a hard link would need no room, but fails on a read-only disk and on a node with no folder. To refuse a restore that no node's disk can note would deny it far more often.
+
+`not_even_if_no_disk_could_note_that_restore` brought back the record that had been given up, and now does not. The cost is two swaps in the store for each restore. Its value has the new field `restored`, which is optional.
 
 **Left.** If no disk has the note and the store has also gone back to before the restore, nothing anywhere tells of it.

@@ -1,6 +1,7 @@
 //! What a status says of the records' safety: the last checkpoint, and whether nodes have restarted and lost their memory.
 
 use crate::catalogue::time_of;
+use crate::restore::{read_configuration, swap};
 use crate::surveyed::Surveyed;
 use crate::{jobs, will};
 use farline::rpc::Rpc;
@@ -105,6 +106,17 @@ impl CheckpointStatus {
         }
         Ok(())
     }
+}
+
+/// Fails unless the configuration store takes a write, so that no table is dropped for a restore that it cannot record.
+pub(crate) fn check_store(client: &Client) -> Result<()> {
+    let mut store = client.config_store();
+    let (version, stored) = read_configuration(&mut store)?;
+    if Surveyed::History(&client.description().map).is_in(&stored) {
+        // If another has been quicker, that shows as much.
+        swap(&mut store, version, &stored)?;
+    }
+    Ok(())
 }
 
 /// Tells the configuration store that the restore of a `checkpoint` has just begun, and has given up all later ones.

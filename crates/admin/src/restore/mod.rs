@@ -184,6 +184,7 @@ fn fill(
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
+    crate::safety::check_store(client)?;
     let passing: Vec<_> = (0..sources.tables.len()).map(|index| command.passing_name(index)).collect();
     // This also stops the loaders of an earlier attempt.
     let begun = client.command(Command::Restore(command));

@@ -3,7 +3,7 @@
 use std::process::{Child, Command};
 
 use crate::awaiting::{cut_power_and_restart, serving};
-use crate::common::{json, succeed};
+use crate::common::{FARLINE, fail, json, succeed};
 use crate::lab::Lab;
 use crate::stopping::start_nodes;
 
@@ -60,6 +60,27 @@ fn not_even_if_no_disk_could_note_that_restore() {
     run(&lab, &[&format!("restore --force --checkpoint {good}")]);
     (0..2).for_each(|_| assert_brings_back(&lab, &mut nodes, 42));
     assert!(!lab.sandbox.path(&format!("data-0/checkpoint-{good}/restored")).exists());
+}
+
+#[test]
+fn a_restore_that_the_store_could_not_record_gives_nothing_up() {
+    let (lab, _nodes) = serving();
+    let good = checkpoint(&lab);
+    run(&lab, &["update graph 7.label=43"]);
+    // The command can write no file, as if the store's disk were full.
+    let mut restore = Command::new("sh");
+    restore.args([
+        "-c",
+        "ulimit -f 0; exec \"$@\"",
+        "sh",
+        FARLINE,
+        "restore",
+        "--force",
+        "--checkpoint",
+        &good,
+    ]);
+    fail(restore.arg("--cluster").arg(lab.sandbox.path("lab")), "cannot use the configuration store");
+    assert_eq!(run(&lab, &["get graph 7"]).trim(), "7: label=43");
 }
 
 #[test]
