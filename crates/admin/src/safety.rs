@@ -3,9 +3,9 @@
 use crate::catalogue::time_of;
 use crate::restore::{read_configuration, swap};
 use crate::surveyed::Surveyed;
-use crate::{jobs, will};
+use crate::{Restored, jobs, will};
 use farline::rpc::Rpc;
-use farline::{Client, Result};
+use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Map};
 use farline_protocol::model::ids::MemberIndex;
 use farline_protocol::model::job::{Folder, Job, JobResult, Present, Saved, StateId};
@@ -132,6 +132,17 @@ pub(crate) fn record_restore(client: &mut Client, checkpoint: StateId) -> Result
         Ok(())
     });
     recording.map(drop)
+}
+
+/// The logs may yet catch up with a restore that they lack, but not once another cluster has come back from them.
+pub(crate) fn unless_undone(client: &mut Client, restored: Restored) -> Result<Restored> {
+    let stored = restored.log_holdup.as_ref().and_then(|_| will::stored_if_at_hand(client));
+    if stored.is_some_and(|it| !Surveyed::History(&client.description().map).is_in(&it)) {
+        return Err(Error::Partial(
+            "the cluster was restarted before its logs were known to have the restore".into(),
+        ));
+    }
+    Ok(restored)
 }
 
 /// The checkpoint that the cluster of `map` has last taken or restored, unless anything shows that more has happened since.

@@ -156,7 +156,6 @@ fn so_does_one_after_the_restart_unless_it_only_makes_a_copy() {
 }
 
 #[test]
-#[ignore = "a known issue: a sync that has failed passes for logs that are behind"]
 fn a_restore_does_not_succeed_if_a_power_cut_overtakes_its_sync() {
     let mut lab = Lab::start(true);
     let name = lab.checkpoint().rsplit(' ').next().map(str::to_owned);

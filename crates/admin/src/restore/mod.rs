@@ -113,6 +113,7 @@ fn carry_out(
     schedule::holding(&mut client, observe, |client, observe| {
         client.tables()?;
         replace_tables(client, restore, false, checked, &others, has_changed, observe)
+            .and_then(|restored| crate::safety::unless_undone(client, restored))
     })
 }
 
