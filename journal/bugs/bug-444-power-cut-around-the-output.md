@@ -24,6 +24,9 @@ To keep the shared draft would save the copying, but a part that fails removes t
 **That fix had a bug,** which a tester (a model) found. Workers take turns at the lines of equal files, and equal old files with one copy each passed for equal. So of three parts that each had the whole earlier result,
 two read half of their own copies, and 346 of 6,000 vertices got new numbers. The copies' checksums now count too, as `parts_that_had_the_same_file_each_read_all_of_their_own_copy` shows.
 
+The same tester gave each machine a folder with the whole earlier result. The old file of one part was then still read on the other's machine, and the run was refused for a vertex in two communities.
+So a copy also lists all the old files, which nobody reads if the new result is whole. The test is `an_old_file_is_passed_over_on_every_machine_that_has_it`.
+
 **Left.** Until the command is run again, other programs see one file of each day, as they do with logs. The manifest shows that. A `--from` that is a pipe leads to no copy.
 A restore of a checkpoint from the middle of a run is still refused until the run is discarded, which loses nothing.
 

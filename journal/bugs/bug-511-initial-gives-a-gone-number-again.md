@@ -5,8 +5,8 @@ It is fixed for the array that the call returns, and open for labels that have b
 
 **Cause.** An array of labels had nothing like the `.next` note beside a file.
 
-**Fix.** If the labels lack the highest number that was given, their dtype's metadata has the next one, and `initial` is searched for that. Any other result is as it was.
-With NumPy 2.4 the note outlasts `copy`, slices, `np.pad`, a pickle and a column of pandas. `astype`, `np.concatenate`, `tolist` and a table lose it. So does `np.save`, which warns of that.
+**Fix.** If the labels lack the highest number that was given, the metadata of their dtype and of that of `levels` has the next one, and `initial` is searched for that. Any other result is as it was.
+With NumPy 2.4 the note outlasts `copy`, slices, `np.pad` and a pickle. `astype`, `np.concatenate`, `np.append`, `np.where`, `tolist` and a table lose it, and a frame of pandas may. So does `np.save`, which warns of that.
 
 **Why bare numbers cannot be enough.** Let a new community come on the second day and go on the third, while all others keep their members. The labels of the third day are then those of the first.
 So a call that has only its arguments cannot tell a second day from a fourth. It must give different numbers to all the different communities that could arise, and there are exponentially many. Small numbers need a memory.

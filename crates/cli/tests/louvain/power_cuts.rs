@@ -156,3 +156,23 @@ fn parts_that_had_the_same_file_each_read_all_of_their_own_copy() {
     cut_after(&mut scene, &mut machines, &commands, &[0]);
     assert_starts_from(&scene, &commands, 9000);
 }
+
+#[test]
+fn an_old_file_is_passed_over_on_every_machine_that_has_it() {
+    let (cluster, mut machines) = Machines::found(false);
+    let mut scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
+    // Each machine has a folder with the whole result. The graph puts its two vertices in one community.
+    for machine in ["m0", "m1", "out"] {
+        std::fs::create_dir(scene.sandbox.path(machine)).unwrap();
+    }
+    for part in 0..2 {
+        scene.write(&format!("m{part}/0"), "v0 5\n");
+        scene.write(&format!("m{part}/1"), "v1 6\n");
+        std::os::unix::fs::symlink(format!("../m{part}/{part}"), scene.sandbox.path(&format!("out/{part}")))
+            .unwrap();
+    }
+    scene.write("graph", &triangles(2000));
+    let commands = commands::<2>("mPART");
+    cut_after(&mut scene, &mut machines, &commands, &[0]);
+    assert_starts_from(&scene, &commands, 6000);
+}

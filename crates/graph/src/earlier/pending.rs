@@ -26,18 +26,21 @@ const ENDING: &str = "new-";
 
 /// It has the checksums of files.
 #[derive(Serialize, Deserialize)]
-struct Heading {
-    /// The one that these lines are to replace, if there is one.
+pub struct Heading {
+    /// That of these lines.
+    pub own: String,
+    /// The one that they are to replace, if there is one.
     replaces: Option<String>,
     /// The new ones of all parts, but for any that an old file has too. So each shows that the replacing has begun.
     goes_with: BTreeSet<String>,
+    /// The old ones of all parts, but for any that a new file has too. Other machines may have those as well.
+    outdates: BTreeSet<String>,
 }
 
 /// One part's share of an earlier result.
 pub enum Source<'a> {
     File(&'a Entry),
-    /// With its checksum.
-    Copy(PathBuf, String),
+    Copy(PathBuf, Heading),
 }
 
 /// A file's place, with the copies that were to take it, oldest first.
@@ -72,12 +75,13 @@ pub fn leave(
     let replaces = new.filter(|_| result.exists()).map(|_| checksum(result)).transpose()?;
     let all = crew.gather((replaces.clone(), new.map(|it| it.1.to_owned())))?;
     let (before, after): (BTreeSet<_>, BTreeSet<_>) = all.into_iter().unzip();
-    let goes_with = after.difference(&before).flatten().cloned().collect();
-    if let Some((lines, _)) = new {
+    let [goes_with, outdates] =
+        [&after - &before, &before - &after].map(|it| it.into_iter().flatten().collect());
+    if let Some((lines, own)) = new {
+        let heading = Heading { own: own.into(), replaces, goes_with, outdates };
         let copy = draft(Destination::check(&path_of_copy(result, copies(result).len()))?)?;
         copy.copy_access_of(result);
-        copy.file()
-            .write_all((serde_json::to_string(&Heading { replaces, goes_with })? + "\n").as_bytes())?;
+        copy.file().write_all((serde_json::to_string(&heading)? + "\n").as_bytes())?;
         io::copy(&mut File::open(lines)?, &mut copy.file())?;
         copy.publish()?;
     }
@@ -98,19 +102,46 @@ pub fn sources<'a>(crew: &mut Crew, listings: &'a [Listing]) -> Result<Vec<Vec<S
     let own = entries.map(|it| Ok((it.path(), checksum(it.path())?))).collect::<Result<BTreeMap<_, _>>>();
     let (own, mut all) = (crew.agree(own)?, BTreeSet::new());
     if is_in_doubt {
-        all = crew.reduce(own.values().cloned().collect(), |one, other| &one | &other)?;
+        all = unite(crew, own.values())?;
     }
     let choose = |Slot { entry, copies }: Slot<'a>| {
         for copy in copies.into_iter().rev() {
-            let (Heading { replaces, goes_with }, _) = open(&copy)?;
-            if replaces.as_ref() == entry.map(|it| &own[it.path()]) && !goes_with.is_disjoint(&all) {
-                return checksum(&copy).map(|checksum| Some(Source::Copy(copy, checksum)));
+            let (heading, _) = open(&copy)?;
+            if heading.replaces.as_ref() == entry.map(|it| &own[it.path()])
+                && !heading.goes_with.is_disjoint(&all)
+            {
+                return Ok(Some(Source::Copy(copy, heading)));
             }
         }
         Ok(entry.map(Source::File))
     };
     let of_listing = |slots: Vec<_>| slots.into_iter().filter_map(|it| choose(it).transpose()).collect();
-    crew.agree(slots.into_iter().map(of_listing).collect())
+    let mut sources: Vec<Vec<Source>> = crew.agree(slots.into_iter().map(of_listing).collect())?;
+    if is_in_doubt {
+        let outdated = outdated(crew, &sources, all)?;
+        let is_outdated =
+            |source: &Source| matches!(source, Source::File(it) if outdated.contains(&own[it.path()]));
+        sources.iter_mut().for_each(|it| it.retain(|source| !is_outdated(source)));
+    }
+    Ok(sources)
+}
+
+/// The old files that nobody is to read, since the `files` and the copies of all workers have the whole of a later result.
+fn outdated(
+    crew: &mut Crew,
+    sources: &[Vec<Source>],
+    mut files: BTreeSet<String>,
+) -> Result<BTreeSet<String>> {
+    let headings = sources.iter().flatten().filter_map(|source| match source {
+        Source::Copy(_, heading) => Some(heading),
+        Source::File(_) => None,
+    });
+    files.extend(unite(crew, headings.clone().map(|it| &it.own))?);
+    unite(crew, headings.filter(|it| it.goes_with.is_subset(&files)).flat_map(|it| &it.outdates))
+}
+
+fn unite<'a>(crew: &mut Crew, own: impl Iterator<Item = &'a String>) -> Result<BTreeSet<String>> {
+    crew.reduce(own.cloned().collect(), |one, other| &one | &other)
 }
 
 impl<'a> Slot<'a> {

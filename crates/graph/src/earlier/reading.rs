@@ -23,7 +23,7 @@ pub fn read(crew: &mut Crew, listings: &[Listing]) -> Result<Rows> {
     // Equal files may have copies that differ.
     let digest = |(listing, sources): (&Listing, &Vec<Source>)| {
         sources.iter().fold(listing.files.digest, |digest, source| match source {
-            Source::Copy(_, checksum) => XxHash3_64::oneshot_with_seed(digest, checksum.as_bytes()),
+            Source::Copy(_, heading) => XxHash3_64::oneshot_with_seed(digest, heading.own.as_bytes()),
             Source::File(_) => digest,
         })
     };
