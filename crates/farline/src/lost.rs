@@ -8,7 +8,7 @@ impl Table {
     /// Whether a restore has brought it back in place of a table with this `name`, which had lost records.
     #[doc(hidden)]
     pub fn is_damaged_copy_of(&self, name: &str) -> bool {
-        self.copied_names().any(|it| it == name)
+        self.name().strip_prefix(damaged::PREFIX) == Some(name)
     }
 
     /// The names that the table of which it is such a copy may have had. A copy is numbered if its name was taken.
