@@ -15,7 +15,7 @@ which needs no sync. That would be a second rule, and does not help several part
 
 **Without logs** there is nothing to wait for, and the cluster forgets the run. No order of renames can switch files on two machines at once, so the new lines must outlast the cut beside the old ones.
 Each part now syncs a copy of them as `.NAME.new-0`, and only after a barrier does any replace its file. The copy has the checksum of the file that it is to replace, and those of all parts' new files.
-A later `--from` reads the copy in place of that file if any part has one of those new files. That proves that all copies were written. Otherwise the old files are still one result.
+The copies stay until the run is finished. A later `--from` reads the copy in place of that file if any part's file has become equal to its own copy from that attempt. That proves that all copies were written. Otherwise the old files are still one result.
 The same holds with logs, if the run is discarded at that point. A second attempt writes `.NAME.new-1`, since a cut in that would otherwise destroy the copy that counts.
 In a folder, the copy of a part that had no file yet is found too.
 
@@ -26,6 +26,9 @@ two read half of their own copies, and 346 of 6,000 vertices got new numbers. Th
 
 The same tester gave each machine a folder with the whole earlier result. The old file of one part was then still read on the other's machine, and the run was refused for a vertex in two communities.
 So a copy also lists all the old files, which nobody reads if the new result is whole. The test is `an_old_file_is_passed_over_on_every_machine_that_has_it`.
+
+At first any file with one of the new checksums was the proof, unless an old file had that too. The tester broke that both ways with empty files, which small graphs give to the last parts.
+An emptied file proved nothing, and `--from /dev/null` proved too much, and 1,277 and 2,493 communities got other numbers. Contents do not say whose a file is, so the proof now lies beside it. The test is `only_a_parts_own_file_shows_that_the_replacing_has_begun`.
 
 **Left.** Until the command is run again, other programs see one file of each day, as they do with logs. The manifest shows that. A `--from` that is a pipe leads to no copy.
 A restore of a checkpoint from the middle of a run is still refused until the run is discarded, which loses nothing.

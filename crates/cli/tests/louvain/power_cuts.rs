@@ -176,3 +176,23 @@ fn an_old_file_is_passed_over_on_every_machine_that_has_it() {
     cut_after(&mut scene, &mut machines, &commands, &[0]);
     assert_starts_from(&scene, &commands, 6000);
 }
+
+#[test]
+fn only_a_parts_own_file_shows_that_the_replacing_has_begun() {
+    let (cluster, mut machines) = Machines::found(false);
+    let mut scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
+    std::fs::create_dir(scene.sandbox.path("out")).unwrap();
+    // The graph is so small that part 0 writes all of it, and the others' new files are empty.
+    scene.write("graph", &triangles(10));
+    scene.write("empty", "");
+    for (last_from, last_file, replaced, known) in [("out/2", "", &[1][..], 30), ("empty", "v7 7\n", &[], 2)]
+    {
+        [(0, "v0 5\n"), (1, "v29 6\n"), (2, last_file)]
+            .iter()
+            .for_each(|it| scene.write(&format!("out/{}", it.0), it.1));
+        let mut commands = commands::<3>("out/PART");
+        commands[2] = commands[2].replace("--from out/2", &format!("--from {last_from}"));
+        cut_after(&mut scene, &mut machines, &commands, replaced);
+        assert_starts_from(&scene, &commands, known);
+    }
+}

@@ -4,7 +4,7 @@
 //! So before any part replaces its file, each leaves a copy of its new lines beside that, as `.NAME.new-0`. A run that
 //! later finds one file replaced and another not reads the copy in place of the latter, and so has one result.
 //!
-//! A copy's first line is a [`Heading`] in JSON. Until the file is replaced, each further attempt takes the next number.
+//! A copy's first line is a [`Heading`] in JSON. Until a run is finished, each further attempt takes the next number.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
@@ -24,14 +24,16 @@ use crate::input::{Entry, Listing};
 
 const ENDING: &str = "new-";
 
-/// It has the checksums of files.
+/// It names files by their checksums.
 #[derive(Serialize, Deserialize)]
 pub struct Heading {
+    /// It is drawn, and the same in the copies of all parts.
+    attempt: String,
     /// That of these lines.
     pub own: String,
     /// The one that they are to replace, if there is one.
     replaces: Option<String>,
-    /// The new ones of all parts, but for any that an old file has too. So each shows that the replacing has begun.
+    /// The new ones of all parts.
     goes_with: BTreeSet<String>,
     /// The old ones of all parts, but for any that a new file has too. Other machines may have those as well.
     outdates: BTreeSet<String>,
@@ -75,10 +77,10 @@ pub fn leave(
     let replaces = new.filter(|_| result.exists()).map(|_| checksum(result)).transpose()?;
     let all = crew.gather((replaces.clone(), new.map(|it| it.1.to_owned())))?;
     let (before, after): (BTreeSet<_>, BTreeSet<_>) = all.into_iter().unzip();
-    let [goes_with, outdates] =
-        [&after - &before, &before - &after].map(|it| it.into_iter().flatten().collect());
+    let attempt = crew.reduce(fastrand::u64(..), u64::max)?.to_string();
+    let [outdates, goes_with] = [&before - &after, after].map(|it| it.into_iter().flatten().collect());
     if let Some((lines, own)) = new {
-        let heading = Heading { own: own.into(), replaces, goes_with, outdates };
+        let heading = Heading { attempt, own: own.into(), replaces, goes_with, outdates };
         let copy = draft(Destination::check(&path_of_copy(result, copies(result).len()))?)?;
         copy.copy_access_of(result);
         copy.file().write_all((serde_json::to_string(&heading)? + "\n").as_bytes())?;
@@ -88,7 +90,7 @@ pub fn leave(
     crew.barrier()
 }
 
-/// Comes after the `result` has been replaced. A copy that stays does no harm, since it names another file.
+/// Comes once the run is finished. Until then, a copy that equals its `result` shows that the replacing has begun.
 pub fn remove(result: &Path) {
     let _harmless = copies(result).iter().rev().try_for_each(|copy| hidden::remove(copy));
 }
@@ -96,52 +98,55 @@ pub fn remove(result: &Path) {
 /// What is to be read for each of this worker's `listings`. All workers call this together.
 pub fn sources<'a>(crew: &mut Crew, listings: &'a [Listing]) -> Result<Vec<Vec<Source<'a>>>> {
     let slots = Vec::from_iter(listings.iter().map(Slot::all));
-    let is_in_doubt = slots.iter().flatten().any(|it| !it.copies.is_empty());
-    let is_in_doubt = crew.reduce(is_in_doubt, |one, other| one || other)?;
-    let entries = listings.iter().flat_map(|it| &it.entries).filter(|_| is_in_doubt);
-    let own = entries.map(|it| Ok((it.path(), checksum(it.path())?))).collect::<Result<BTreeMap<_, _>>>();
-    let (own, mut all) = (crew.agree(own)?, BTreeSet::new());
-    if is_in_doubt {
-        all = unite(crew, own.values())?;
+    if !crew.reduce(slots.iter().flatten().any(|it| !it.copies.is_empty()), |one, other| one || other)? {
+        return Ok(listings.iter().map(|it| it.entries.iter().map(Source::File).collect()).collect());
     }
-    let choose = |Slot { entry, copies }: Slot<'a>| {
-        for copy in copies.into_iter().rev() {
-            let (heading, _) = open(&copy)?;
-            if heading.replaces.as_ref() == entry.map(|it| &own[it.path()])
-                && !heading.goes_with.is_disjoint(&all)
-            {
-                return Ok(Some(Source::Copy(copy, heading)));
+    let entries = listings.iter().flat_map(|it| &it.entries);
+    let own = entries.map(|it| Ok((it.path(), checksum(it.path())?))).collect::<Result<BTreeMap<_, _>>>();
+    let own = crew.agree(own)?;
+    let present = |slot: &Slot| slot.entry.map(|it| &own[it.path()]);
+    let read = |slot: &Slot| slot.copies.iter().map(|copy| Ok(open(copy)?.0)).collect::<Result<Vec<_>>>();
+    let headings = slots.iter().flatten().map(|slot| Ok((read(slot)?, present(slot))));
+    let shown =
+        crew.agree(headings.collect::<Result<Vec<_>>>())?.into_iter().flat_map(|(headings, present)| {
+            let has_replaced =
+                move |it: &Heading| Some(&it.own) == present && it.replaces.as_ref() != present;
+            headings.into_iter().filter(has_replaced).map(|it| it.attempt)
+        });
+    let begun = unite(crew, shown)?;
+    let choose = |slot: Slot<'a>| {
+        for (copy, heading) in slot.copies.iter().zip(read(&slot)?).rev() {
+            if heading.replaces.as_ref() == present(&slot) && begun.contains(&heading.attempt) {
+                return Ok(Some(Source::Copy(copy.clone(), heading)));
             }
         }
-        Ok(entry.map(Source::File))
+        Ok(slot.entry.map(Source::File))
     };
     let of_listing = |slots: Vec<_>| slots.into_iter().filter_map(|it| choose(it).transpose()).collect();
     let mut sources: Vec<Vec<Source>> = crew.agree(slots.into_iter().map(of_listing).collect())?;
-    if is_in_doubt {
-        let outdated = outdated(crew, &sources, all)?;
-        let is_outdated =
-            |source: &Source| matches!(source, Source::File(it) if outdated.contains(&own[it.path()]));
-        sources.iter_mut().for_each(|it| it.retain(|source| !is_outdated(source)));
-    }
+    let outdated = outdated(crew, &sources, own.values())?;
+    let is_outdated =
+        |source: &Source| matches!(source, Source::File(it) if outdated.contains(&own[it.path()]));
+    sources.iter_mut().for_each(|it| it.retain(|source| !is_outdated(source)));
     Ok(sources)
 }
 
 /// The old files that nobody is to read, since the `files` and the copies of all workers have the whole of a later result.
-fn outdated(
+fn outdated<'a>(
     crew: &mut Crew,
-    sources: &[Vec<Source>],
-    mut files: BTreeSet<String>,
+    sources: &'a [Vec<Source>],
+    files: impl Iterator<Item = &'a String>,
 ) -> Result<BTreeSet<String>> {
     let headings = sources.iter().flatten().filter_map(|source| match source {
         Source::Copy(_, heading) => Some(heading),
         Source::File(_) => None,
     });
-    files.extend(unite(crew, headings.clone().map(|it| &it.own))?);
-    unite(crew, headings.filter(|it| it.goes_with.is_subset(&files)).flat_map(|it| &it.outdates))
+    let files = unite(crew, files.chain(headings.clone().map(|it| &it.own)).cloned())?;
+    unite(crew, headings.filter(|it| it.goes_with.is_subset(&files)).flat_map(|it| it.outdates.clone()))
 }
 
-fn unite<'a>(crew: &mut Crew, own: impl Iterator<Item = &'a String>) -> Result<BTreeSet<String>> {
-    crew.reduce(own.cloned().collect(), |one, other| &one | &other)
+fn unite(crew: &mut Crew, own: impl Iterator<Item = String>) -> Result<BTreeSet<String>> {
+    crew.reduce(own.collect(), |one, other| &one | &other)
 }
 
 impl<'a> Slot<'a> {

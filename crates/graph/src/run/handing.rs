@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use super::worker::Order;
 use super::{manifest, output, sparing};
-use crate::earlier::retired;
+use crate::earlier::{pending, retired};
 use crate::input::Listing;
 use crate::{Check, Summary};
 
@@ -53,18 +53,21 @@ impl Output {
 
     pub fn finish(self, order: &Order, summary: &Summary, written: &[manifest::Written]) -> Result<()> {
         output::remove_drafts(order, u32::MAX);
+        let file = self.file().map(Path::to_owned);
         match self.copy {
             Some((destination, folder)) if written.iter().any(|file| file.part == order.part()) => {
                 let (mut lines, first_free) = (File::open(&self.path)?, retired::first_free(&self.path)?);
                 drop(folder);
-                let (file, draft) = (destination.path().map(Path::to_owned), destination.draft()?);
+                let draft = destination.draft()?;
                 std::io::copy(&mut lines, &mut draft.file())?;
-                file.map_or(Ok(()), |file| output::replace(&file, draft, first_free))
+                file.as_ref().map_or(Ok(()), |file| output::replace(file, draft, first_free))
             }
             None if order.charter.settings.parts > 1 => {
                 manifest::write(&self.path, &order.run, summary, written)
             }
             _ => Ok(()),
-        }
+        }?;
+        file.iter().for_each(|file| pending::remove(file));
+        Ok(())
     }
 }

@@ -98,7 +98,6 @@ pub fn replace(path: &Path, draft: Draft, first_free: Option<u64>) -> Result<()>
     first_free.into_iter().try_for_each(|number| retired::leave_note(path, number))?;
     hidden::remove(&manifest::beside(path))?;
     draft.publish()?;
-    pending::remove(path);
     if first_free.is_none() {
         retired::remove_note(path);
     }
