@@ -14,9 +14,14 @@ A client notes such nonces in its first view. The next cluster lists its own, an
 - A checkpoint's name has the count of the last whole restore. To put this one there too would begin a new run of states, so the earlier checkpoints would never be removed.
 - A further line in the checkpoint's mark would have to be carried through the listing, the restore's order and the catalog. The nonce needs none of that.
 
+**Any node was believed.** A tester (a model) paused one through the restore, and up to 6 of 20 clients that asked it as it woke were told that nothing is lost.
+Any node's word still counts for a loss. For the opposite, the client finds the sequencer, has it close a cut, which shows that it is current, and asks again there. That takes no new message and no timer.
+The test, `a_node_that_has_slept_through_that_restore_is_not_believed`, passed without the fix at first, since the sleeper found the restore's cut in its queue. It must be set aside before that.
+
 **Limits.** `lost` is true also for a client that has never used that table. It is false again once the restored table is dropped, since the restore has then left no trace in any record.
 A copy made with `--as` does not count. Nor does a restore by an earlier release.
 
 **Tests.** `the_forced_restore_of_one_table_counts_as_a_loss_for_those_who_were_there_before_it` and `so_does_one_after_the_restart_unless_it_only_makes_a_copy`.
 
 **Cost.** The wire protocol changes in `Install`, `Installed` and `Kept`. No stored format does.
+A client that has lost nothing learns so three round trips later, and not while the next cluster can close no cut.

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use common::{PATIENCE, Sandbox, json, signal, succeed, wait_until};
 use farline::{Client, CommitStep, Comparison, Error, Field, Options, Outcome, Schema, Table, Type, Update};
-use farline_admin::Restore;
 use farline_admin::local::LocalCluster;
+use farline_admin::{Progress, Restore, RestoreTable};
 use farline_group::{Group, Plan};
 use machines::Machines;
 use rustix::process::Signal;
@@ -153,6 +153,41 @@ fn so_does_one_after_the_restart_unless_it_only_makes_a_copy() {
         lab.run("table rename t u");
         assert!(has_lost(third.tables()));
     }
+}
+
+#[test]
+fn a_node_that_has_slept_through_that_restore_is_not_believed() {
+    let mut lab = Lab::start(true);
+    let (mut client, table) = lab.client();
+    let checkpoint = lab.checkpoint().rsplit(' ').next().map(str::to_owned);
+    assert_eq!(client.update(job(&table, 0)).unwrap(), Outcome::Committed);
+    lab.stop_and_start();
+    lab.cluster.add_node().unwrap();
+    wait_until("it has joined", || common::calm_map(lab.cluster.name()).members.len() == 4);
+    let sleeper = lab.cluster.pids()[0];
+    let restore = RestoreTable { table: "t".into(), checkpoint, force: true, ..RestoreTable::default() };
+    let put_to_sleep = |progress: Progress| {
+        if progress.stage == "creating" {
+            common::stop(sleeper);
+            // Once this has happened, the sleeper is sent no more cuts.
+            lab.run("update t 1.done=1");
+        }
+    };
+    farline_admin::restore_table(lab.cluster.name(), &restore, put_to_sleep).unwrap();
+    // For a while only the sleeper answers, and the question is there when it wakes.
+    lab.machines.pids().into_iter().for_each(common::stop);
+    client.set_timeout(Duration::from_secs(5));
+    let early = thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(3));
+            signal(sleeper, Signal::CONT);
+        });
+        client.tables()
+    });
+    lab.machines.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    assert!(!matches!(early, Err(Error::WentBack { lost: false })));
+    client.set_timeout(PATIENCE);
+    assert!(has_lost(client.tables()));
 }
 
 #[test]

@@ -464,7 +464,7 @@ impl ClientEngine {
             return;
         }
         if label.purpose == purpose::PARTING {
-            return self.parting.on_response(&mut self.shared, result);
+            return self.parting.on_response(&mut self.shared, label, result);
         }
         let result = self.rpcs.note_result(&mut self.shared, label, result);
         if label.purpose == purpose::HIDDEN_PAUSE {
