@@ -113,6 +113,7 @@ fn carry_out(
     schedule::holding(&mut client, observe, |client, observe| {
         client.tables()?;
         replace_tables(client, restore, false, checked, &others, has_changed, observe)
+            .and_then(|restored| crate::safety::unless_undone(client, restored))
     })
 }
 
@@ -184,6 +185,7 @@ fn fill(
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
+    crate::safety::check_store(client)?;
     let passing: Vec<_> = (0..sources.tables.len()).map(|index| command.passing_name(index)).collect();
     // This also stops the loaders of an earlier attempt.
     let begun = client.command(Command::Restore(command));
