@@ -359,7 +359,7 @@ fn a_slow_member_has_one_limit_for_all_the_steps_that_follow_a_change_of_map() {
     let began_ms = rig.now_ms;
     rig.begin_adding(table, 0..4);
     rig.run_until(FAILOVER_MS, |rig| {
-        let is_held = (rig.now_ms - began_ms + 1) % 1800 > 0;
+        let is_held = !(rig.now_ms - began_ms + 1).is_multiple_of(1800);
         rig.hold(move |it| is_held && it.to == slow && !matches!(it.request(), Some(Request::Probe(_))));
         rig.client.has_done()
     });
