@@ -17,3 +17,4 @@ Found in runs on 64 machines.
 
 **What is left.** `status` took over 3 s on 256 busy machines, and nobody has traced that. By reading, it opens a link with TLS to every member from one thread, allows them 2 s,
 and then asks the sequencer once more for each silent member that trails, one after another.
+On 64 idle machines that shared four cores it took 0.15 s, with 60 ms of its own work, and 2.1 s just after eight had been stopped. So the 2 s for one silent active member may be most of the 3 s.

@@ -15,6 +15,6 @@ and `a_rack_that_comes_back_leaves_the_change_of_map_to_its_coordinator`.
 
 **Cost.** A member that really takes no new links after a silence is set aside up to 2.25 s later.
 
-**What is left.** With the first two fixes, four runs took 3.8 to 5.4 s. The cores were full, and compilers shared them, so those times show no gain.
+**What is left.** With the first two fixes, four runs took 3.8 to 5.4 s, and with all three one took 4.0 s. The cores were full, and compilers shared them, so those times show no gain.
 The first map is still drawn as soon as one holder of each shard is back, and leaves most of the rack to a second map.
 In one run, five members got no tail from the rack for a second, and were left out for that. That was not explained.

@@ -9,6 +9,6 @@ It had never become active, so that was no relapse.
 
 **Fix.** A member that is late again after its probation has ended must then be prompt for up to 2 s, as one that has relapsed must.
 
-**Test.** `a_member_that_keeps_standing_still_is_not_called_back_again_and_again` saw 12 maps without it, and allows two.
+**Test.** `a_member_that_keeps_standing_still_is_not_called_back_again_and_again` saw 12 maps without it, and allows two. In the first case, run again, it was not called back while it halted.
 
 **Cost.** A member that stands still once more while it catches up comes back up to 1.5 s later.
