@@ -192,3 +192,34 @@ A reader who had written none of these read every change to an existing test, ri
 Two changes came later. The kept script 22500000256 stalls node 5 in place of node 1, which one of its crashes now happens to hit, so that the stall found no victim.
 A row of the unit test of withdrawn breaks forbids what it had required (bug 503). Another reader found both as strict, and had one row added.
 The new rig `Machines` waits for a first `sync` once it has founded its cluster, since a power cut before the first receipt leaves no log, and failed one of its tests.
+
+## Tests that depended on chance
+
+[The causes](flaky-tests.md#after-a-failure-in-ci) are told elsewhere. These changes have yet to be read by somebody who did not write them.
+
+| Change | Why its author finds it as strict |
+| --- | --- |
+| `updates_that_wait_in_the_combiner_when_their_writer_is_evicted_happen_once` has a new cluster for each scene, and a writer that moves only in calls. | It has the same faults, checks and limit. A scene in which the updates stay in the combiner now fails it, unless the map has changed or the holder's 0.8 s have passed. It used to be played again in silence. A new story has the same case without a clock, for a first drop and a later one. |
+
+Two tests that were expected to fail were replaced with their fixes. That of bug 507 now has more clients, and three kinds of restart. That of bug 444 required a killed part's file to be replaced, which nothing can do.
+It now requires that the next run starts from one whole result. Another reader has yet to check both.
+
+## Checkpoints that move, and recoveries of a part
+
+| Change | Why it is as strict |
+|---|---|
+| The story `the_logs_stay_until_the_checkpoint…`, which was expected to fail, has gone. | It required one way of fixing bug 481. Three tests on real processes require that nothing is lost. |
+| Two tests of drains required a new checkpoint, and one required a warning. | Their successors restore the checkpoints from before the drains, and count three copies. So does the audit's `restore_after_drains`, which had required a refusal. |
+| The simulator's operator gives `--empty` where `--partial` is offered, and its judge takes that offer for the loss of all. | Both ask what they did of `--empty`, which was offered there before. |
+| The simulated store lets a first permit lapse when it is restored. | A node's host does so now, by the same function. Seeds with disks keep the old permit, as under `farline start`, since with the new one no run needed P18. |
+
+## Posts that are no longer withheld
+
+A slow member [is now sent its posts](the-tail-at-a-fixed-rate.md) until it owes 96 answers, where it was 8. Three tests had required the old number, and a fourth had met its case by luck.
+
+| Change | Why its author finds it as strict |
+| --- | --- |
+| `a_member_that_stands_still_is_sent_few_posts…` is two stories. | One requires that the member catches up without a question. The other loses its posts, and keeps the old limit on questions. |
+| `a_post_that_was_withheld_is_sent…` holds the posts up, where it froze the member. | It needs 100 batches, for which no member may stand still. It also counts the posts that pile up, as the first story did. |
+| The fleet's starved machine must fetch no post, where it had to fetch some. | The run and its audit are the same, and batches must be backed. The seeds of eight members or more still have to fetch. |
+| `a_member_whose_partners_have_all_crashed…` also runs each script with two members standing still. | It keeps its 54 runs and its checks. With three, hardly an update is acknowledged, so only 5 of their crashes found a victim. They met the case three times before, and now never. The new runs meet it 15 times. |

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use farline_files::{Lines, quote};
 
+use super::pending::{self, Source};
 use crate::Check;
 use crate::crew::Crew;
 use crate::input::{Listing, NameList};
@@ -17,31 +18,36 @@ pub struct Rows {
 
 /// Workers that have files with the same contents take turns at those, so every part may be given the whole result.
 pub fn read(crew: &mut Crew, listings: &[Listing]) -> Result<Rows> {
-    let all = crew.gather(Vec::from_iter(listings.iter().map(|it| it.files.digest)))?;
+    let sources = pending::sources(crew, listings)?;
+    let copies = |sources: &Vec<Source>| sources.iter().filter(|it| matches!(it, Source::Copy(_))).count();
+    let own = Vec::from_iter(listings.iter().map(|it| it.files.digest).zip(sources.iter().map(copies)));
+    let all = crew.gather(own.clone())?;
     let mut rows = Rows::default();
-    let outcome = listings.iter().try_for_each(|listing| {
-        let count = |all: &[Vec<u64>]| all.iter().filter(|it| it.contains(&listing.files.digest)).count();
-        rows.read(listing, count(&all[..crew.rank]), count(&all), &|| Ok(crew.group.check()?))
+    let outcome = sources.iter().zip(&own).try_for_each(|(sources, contents)| {
+        let count = |all: &[Vec<_>]| all.iter().filter(|it| it.contains(contents)).count();
+        rows.read(sources, count(&all[..crew.rank]), count(&all), &|| Ok(crew.group.check()?))
     });
     crew.agree(outcome.map(|()| rows))
 }
 
 impl Rows {
     /// With a file for each reader, each takes whole ones.
-    fn read(&mut self, listing: &Listing, place: usize, readers: usize, check: Check) -> Result<()> {
-        let takes_whole = listing.entries.len() >= readers;
-        let entries = listing.entries.iter().enumerate().filter(|it| !takes_whole || it.0 % readers == place);
-        for (_, entry) in entries {
-            entry.read(check, |input| {
-                let mut lines = Lines::new(input, entry.name())?;
-                while lines.advance()? {
-                    let line = lines.line();
-                    if takes_whole || line.number as usize % readers == place {
-                        self.add(line.text.trim_ascii_end()).with_context(|| line.place())?;
-                    }
+    fn read(&mut self, sources: &[Source], place: usize, readers: usize, check: Check) -> Result<()> {
+        let takes_whole = sources.len() >= readers;
+        let mut take = |mut lines: Lines| {
+            while lines.advance()? {
+                let line = lines.line();
+                if takes_whole || line.number as usize % readers == place {
+                    self.add(line.text.trim_ascii_end()).with_context(|| line.place())?;
                 }
-                Ok(())
-            })?;
+            }
+            Ok(())
+        };
+        for (_, source) in sources.iter().enumerate().filter(|it| !takes_whole || it.0 % readers == place) {
+            match source {
+                Source::Copy(copy) => take(pending::lines(copy)?)?,
+                Source::File(entry) => entry.read(check, |input| take(Lines::new(input, entry.name())?))?,
+            }
         }
         Ok(())
     }
