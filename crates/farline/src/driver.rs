@@ -181,7 +181,10 @@ impl Driver {
         let neighbour = self.neighbour.filter(|(address, _)| Some(*address) == self.endpoint.relay_in_use());
         self.pipes.prepare(&mut self.engine, now, neighbour.map(|(_, neighbour)| neighbour));
         let wake = self.engine.drive(now, &mut self.outbox);
-        self.engine.nodes_that_miss_each_other().inspect(|nodes| self.ferry.offer(nodes));
+        if let Some(nodes) = self.engine.nodes_that_miss_each_other() {
+            self.ferry.is_beside_a_bridge = self.engine.has_own_node();
+            self.ferry.offer(nodes);
+        }
         if let Some(map) = self.engine.description().map(|description| &description.map)
             && self.routed_epoch.replace(map.epoch) != Some(map.epoch)
         {

@@ -197,13 +197,14 @@ impl ClientEngine {
     }
 
     /// All the nodes, if it has long been waiting because some of them miss others, which this client may well reach.
-    /// In a large cluster it leaves that to the node on its machine, which reaches the same ones and is a bridge already.
     pub fn nodes_that_miss_each_other(&self) -> Option<&[SocketAddr]> {
-        if self.rpcs.has_own_node(self.shared.now) {
-            return None;
-        }
         let lacks_machines = !self.writer.is_idle() && self.view.as_ref().is_some_and(|it| !it.takes_updates);
         self.rpcs.long_asked(self.shared.now).filter(|_| self.shared.obstacle.is_some() || lacks_machines)
+    }
+
+    /// Whether it is beside a live node of a large cluster. That reaches the same members, and is a bridge already if it takes calls.
+    pub fn has_own_node(&self) -> bool {
+        self.rpcs.has_own_node(self.shared.now)
     }
 
     /// The cluster, as last described.

@@ -57,6 +57,15 @@ impl OwnNode {
         if self.request.is_some() { Source::Nobody } else { Source::OwnNode }
     }
 
+    /// For a client that leaves it to another to go round. That one may be unable to, so this one still asks a member of its own.
+    pub fn instead_of_all(&mut self, now: Time) -> Source {
+        if now < self.last_opinion + VIEW_STALE_AFTER {
+            return Source::Nobody;
+        }
+        self.last_opinion = now;
+        Source::SecondOpinion
+    }
+
     /// Whether it answers, if only slowly.
     pub fn is_alive(&self, now: Time) -> bool {
         self.word != Word::Fails && self.request.is_none_or(|(_, sent)| now < sent + SILENCE_LIMIT)

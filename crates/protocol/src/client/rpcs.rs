@@ -487,12 +487,16 @@ impl Rpcs {
         let is_stuck = shared.now < shared.stuck_until;
         let source =
             own.map_or(Source::All, |_| self.own_node.source(shared.now, self.asking_since, is_stuck));
-        let is_left_to_another = source == Source::All
-            && own
-                .and(view)
-                .zip(self.crowd.as_ref())
-                .is_some_and(|(view, crowd)| !crowd.may_go_round(&view.metadata, shared.now));
-        if source == Source::Nobody || is_left_to_another {
+        let is_left_to_another =
+            |(view, crowd): (&View, &Crowd)| !crowd.may_go_round(&view.metadata, shared.now);
+        let source = if source == Source::All
+            && own.and(view).zip(self.crowd.as_ref()).is_some_and(is_left_to_another)
+        {
+            self.own_node.instead_of_all(shared.now)
+        } else {
+            source
+        };
+        if source == Source::Nobody {
             self.next_describe = shared.now + CLIENT_RETRY_INTERVAL;
             return;
         }

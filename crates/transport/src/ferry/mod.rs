@@ -38,28 +38,32 @@ const PIECE_BYTES: usize = 64 << 10;
 /// A client's ferry. It has a thread only while it is wanted or carries a link, and ends when it is dropped.
 #[derive(Debug)]
 pub struct Ferry {
+    /// Then it makes offers only if it reaches every agent. If it misses some too, it is most likely no better off than the nodes.
+    pub is_beside_a_bridge: bool,
     secret: Secret,
     /// `None` while there is no thread.
     wish: Arc<Mutex<Option<Wish>>>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Wish {
     /// It calls no others, whatever it is asked.
     agents: Vec<SocketAddr>,
+    is_beside_a_bridge: bool,
     made: Instant,
 }
 
 impl Ferry {
     /// One that does nothing yet.
     pub fn new(secret: Secret) -> Ferry {
-        Ferry { secret, wish: Arc::default() }
+        Ferry { is_beside_a_bridge: false, secret, wish: Arc::default() }
     }
 
     /// Offers these agents to carry links between them, for the next few seconds and for as long as it carries any.
     pub fn offer(&self, agents: &[SocketAddr]) {
         let mut wish = lock(&self.wish);
-        if wish.replace(Wish { agents: agents.to_vec(), made: Instant::now() }).is_none() {
+        let (agents, is_beside_a_bridge) = (agents.to_vec(), self.is_beside_a_bridge);
+        if wish.replace(Wish { agents, is_beside_a_bridge, made: Instant::now() }).is_none() {
             let (secret, shared) = (self.secret.clone(), Arc::downgrade(&self.wish));
             if std::thread::Builder::new().name("ferry".into()).spawn(move || run(&secret, &shared)).is_err()
             {
@@ -77,16 +81,23 @@ fn run(secret: &Secret, wish: &Weak<Mutex<Option<Wish>>>) {
     let mut soundings = BTreeMap::<SocketAddr, Sounding>::new();
     let (mut reached, mut manifest) = (Vec::new(), Manifest::encode(std::iter::empty()));
     let mut budget = Budget::new(secret);
-    while let Some(agents) = wanted(wish, crossings.iter().any(|crossing| crossing.has_arrived)) {
+    while let Some(Wish { agents, is_beside_a_bridge, .. }) =
+        wanted(wish, crossings.iter().any(|crossing| crossing.has_arrived))
+    {
         let served = if budget.take_seat(&agents) { &agents[..] } else { &[] };
         soundings.retain(|agent, _| served.contains(agent));
+        served.iter().for_each(|&agent| _ = soundings.entry(agent).or_default());
+        let is_of_no_use = is_beside_a_bridge && soundings.values().any(|it| it.echoed.is_none());
         for &agent in served {
             let sounding = soundings.entry(agent).or_default();
-            if sounding.called.is_none_or(|it| it.elapsed() >= renewal(served.len())) && budget.take_call() {
+            let is_due = sounding.called.is_none_or(|it| it.elapsed() >= renewal(served.len()));
+            if is_due && !(is_of_no_use && sounding.echoed.is_some()) && budget.take_call() {
                 sounding.call(agent, secret);
             }
         }
-        let is_reached = |it: &Sounding| it.echoed.is_some_and(|it| it.elapsed() < lifetime(served.len()));
+        let is_reached = |it: &Sounding| {
+            !is_of_no_use && it.echoed.is_some_and(|it| it.elapsed() < lifetime(served.len()))
+        };
         let latest =
             Vec::from_iter(soundings.iter().filter(|(_, it)| is_reached(it)).map(|(&agent, _)| agent));
         if latest != reached {
@@ -117,12 +128,12 @@ fn run(secret: &Secret, wish: &Weak<Mutex<Option<Wish>>>) {
     }
 }
 
-/// The agents to make offers to, or `None` if the thread is to end.
-fn wanted(wish: &Weak<Mutex<Option<Wish>>>, is_carrying: bool) -> Option<Vec<SocketAddr>> {
+/// What is wished for, or `None` if the thread is to end.
+fn wanted(wish: &Weak<Mutex<Option<Wish>>>, is_carrying: bool) -> Option<Wish> {
     let wish = wish.upgrade()?;
     let mut wish = lock(&wish);
     wish.take_if(|wish| !is_carrying && wish.made.elapsed() > LINGER);
-    wish.as_ref().map(|wish| wish.agents.clone())
+    wish.clone()
 }
 
 /// Finds out whether the ferry reaches one agent. A handshake would not show that, since a way may lose only its large
@@ -384,6 +395,24 @@ mod tests {
         // One that begins just when the first is held up has savings of its own.
         let most = 2 * 64 + 50 * (began.elapsed().as_secs() as usize + 1);
         assert!(calls <= most, "{calls} calls in {:?}", began.elapsed());
+    }
+
+    #[test]
+    fn beside_a_bridge_it_makes_offers_only_if_it_reaches_every_agent() {
+        let (secret, silent) = (Secret::generate(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let ([near, far], began) = ([(); 2].map(|()| start(&secret)), Instant::now());
+        let ferry = Ferry { is_beside_a_bridge: true, ..Ferry::new(secret) };
+        let agents = [near.address(), far.address(), silent.local_addr().unwrap()];
+        while began.elapsed() < 2 * budget::RENEW_AFTER {
+            ferry.offer(&agents);
+            assert!(near.offers().take(far.address()).is_none());
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        while near.offers().take(far.address()).is_none() {
+            assert!(began.elapsed() < Duration::from_secs(60), "no offer is made");
+            ferry.offer(&agents[..2]);
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 
     /// An offer has no TLS, so what it is told may come from anybody.

@@ -126,14 +126,14 @@ fn a_writer_leaves_the_sequencer_and_the_store_alone_however_long_the_map_takes(
 }
 
 #[test]
-fn a_client_offers_a_ferry_only_if_the_node_on_its_machine_is_no_bridge() {
+fn a_client_that_wants_a_ferry_says_whether_the_node_on_its_machine_is_alive() {
     let (mut rig, table) = with_a_client_beside_a_node();
     rig.serving().into_iter().for_each(|holder| rig.freeze(holder));
     rig.begin_adding(table, 0..4);
     rig.run(5000);
-    assert!(rig.client.nodes_that_miss_each_other().is_none());
+    assert!(rig.client.nodes_that_miss_each_other().is_some() && rig.client.has_own_node());
     rig.freeze(9);
-    rig.run_until(FAILOVER_MS, |rig| rig.client.nodes_that_miss_each_other().is_some());
+    rig.run_until(FAILOVER_MS, |rig| !rig.client.has_own_node());
 }
 
 #[test]

@@ -100,6 +100,6 @@ fn all_of_a_crowd_have_a_new_map_soon_after_the_first() {
 #[test]
 fn one_client_goes_round_a_large_cluster_for_its_machine() {
     let mut crowd = Crowd::among(40, 10, true);
-    let links = crowd.run(5000).links.len();
-    assert_eq!(links, 39);
+    // That one may be unable to open links, so each of the others asks one member too.
+    assert_eq!(crowd.run(5000).links.len(), 39 + 9);
 }
