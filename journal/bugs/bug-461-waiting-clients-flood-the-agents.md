@@ -22,7 +22,7 @@ A knock now counts its frames, so that a refusal without TLS is no damage either
 **Cost.** By the budget, a ferry's first offers take about 1.3 s on 64 machines, and 9 s on 256. A client takes over from another on its machine up to 0.4 s later.
 
 **The second fix.** Calls to members that did not answer were still paced for each member, and every client that was stuck went round them all.
-Now [all those calls come out of one budget](../one-budget-for-waiting.md), one client goes round for its machine, and a client beside a live node of a large cluster offers no ferry.
+Now [all those calls come out of one budget](../one-budget-for-waiting.md), one client goes round for its machine, and a client beside a live node of a large cluster is a ferry only if it reaches every member.
 Once the first tries are over, each of 24 machines opens 30 to 40 connections a second in place of 122, and each of 36 opens 25 to 40 in place of 100.
 Service came back no sooner for that alone. [Bug 516](bug-516-a-rack-comes-back-in-pieces.md) has the reasons.
 
@@ -33,4 +33,12 @@ In the half second after the healing, that machine of the rack opened 765 connec
 The tester's case on 24 machines ended with 48 a second, and the last worker went on after 3.7 s. One run before the fix had 122 and 19.8 s.
 
 **Its tests.** `the_calls_to_a_lost_rack_do_not_grow_with_it_and_all_are_served_when_it_is_back` counted 8,495 calls without the budget, and allows 1,428.
-`one_client_goes_round_a_large_cluster_for_its_machine` and `a_client_offers_a_ferry_only_if_the_node_on_its_machine_is_no_bridge` fail without their rules too.
+`one_client_goes_round_a_large_cluster_for_its_machine` and `beside_a_bridge_it_makes_offers_only_if_it_reaches_every_agent` fail without their rules too.
+
+**What a tester then broke.** All three came from the second fix.
+
+| How it showed | Cause | Fix | Now |
+| --- | --- | --- | --- |
+| After an outage, a client that reached one node of 17 waited for up to 19 s. | A search tried all its bridges before it tried one again, and the budget made that round long. | A neighbour that answers again, or has just served as a bridge, has another turn in every search, before those that are doubted. `a_neighbour_that_answers_again_is_the_next_bridge_though_it_has_had_its_turn` tests that. | 1.6 to 3.1 s in eight tries |
+| Two halves of 18 nodes waited for good, though a client reached both. Its node took no calls. | At first no client beside a live node was a ferry. | It is one if it reaches every member. | 3.1 s twice, and 7.2 s beside another test. The release took 2.3 s. |
+| A worker that had run out of descriptors kept its machine's others waiting for 6 to 12 s. | It held the one seat for going round. | The others each still ask one member. | 2.5 to 2.9 s |

@@ -80,7 +80,12 @@ impl PathFinder {
     /// repeat those only after a second or two, in which the nodes would draw a map without them.
     fn follow_returns(&mut self, link: &mut Link, looked: Instant) -> Result<(), Fault> {
         if link.is_established() {
-            self.returned = self.absent.take(&link.address()).map(|_| looked).or(self.returned);
+            if self.absent.remove(&link.address()) {
+                self.returned = Some(looked);
+                if link.path() == Path::Direct {
+                    self.table.note_return(link.address());
+                }
+            }
         } else if let Some(returned) = self.returned.filter(|_| self.absent.contains(&link.address()))
             && link.calling_since().is_some_and(|since| since < returned && looked >= since + PING_AFTER)
         {

@@ -104,6 +104,11 @@ impl<Probe, Purpose> Search<Probe, Purpose> {
         untried.min_by_key(|&path| rank(path)).inspect(|&path| self.tried.push(path))
     }
 
+    /// Gives a candidate another turn in this round.
+    pub fn renew(&mut self, path: Path) {
+        self.tried.retain(|&it| it != path);
+    }
+
     /// The bridge on this machine, if it is to be probed too. Another has the first try, unless it `is_alone`.
     pub fn local_path(&self, local_agent: Option<SocketAddr>, is_alone: bool) -> Option<Path> {
         let is_due = self.aim == Aim::Any && (is_alone || self.rounds > 1);

@@ -86,6 +86,12 @@ impl<Probe, Purpose: Copy + PartialEq> PathTable<Probe, Purpose> {
         self.want(peer, purpose, Aim::Any, now);
     }
 
+    /// Notes that a neighbour answers again. Every search tries it before those that are doubted, since a round of all candidates can take long.
+    pub fn note_return(&mut self, neighbour: SocketAddr) {
+        self.doubted.remove(&neighbour);
+        self.searches.values_mut().flatten().for_each(|search| search.renew(Path::Bridge(neighbour)));
+    }
+
     /// Keeps up the searches that a link needs, and says why it is to give way, if one has found it a successor.
     /// `looked` is a time before its socket was last found empty.
     pub fn watch(&mut self, link: LinkState<Purpose>, looked: Instant) -> Option<&'static str> {
@@ -155,20 +161,26 @@ impl<Probe, Purpose: Copy + PartialEq> PathTable<Probe, Purpose> {
         looked: Instant,
         now: Instant,
     ) {
-        let mut all = std::mem::take(&mut self.searches);
+        let (mut all, mut bridges) = (std::mem::take(&mut self.searches), Vec::new());
         all.retain(|&peer, searches| {
             searches.retain_mut(|search| {
+                let was_answered = search.answered().is_some();
                 let terms = search.aim.terms(self.slow_paths.has_left(peer));
                 search.probes.retain_mut(|probe| {
                     self.advance(network, peer, probe, looked, now)
                         && (probe.answered.is_some() || looked < probe.sent + terms.patience)
                 });
+                let news = search.probes.iter().filter(|it| it.answered.is_some() && !was_answered);
+                bridges.extend(
+                    news.filter_map(|it| if let Path::Bridge(it) = it.path { Some(it) } else { None }),
+                );
                 self.send_if_due(network, peer, search, &terms, looked);
                 looked < search.wanted + FORGOTTEN_AFTER
             });
             !searches.is_empty()
         });
         self.searches = all;
+        bridges.into_iter().for_each(|bridge| self.note_return(bridge));
         self.send_by_ferry(network, looked);
     }
 

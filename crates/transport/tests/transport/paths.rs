@@ -152,3 +152,19 @@ fn the_folder_has_no_socket_and_reads_no_clock() {
         }
     }
 }
+
+/// The machine's budget may allow few probes, so that a round of all bridges takes long.
+#[test]
+fn a_neighbour_that_answers_again_is_the_next_bridge_though_it_has_had_its_turn() {
+    let (mut table, mut network, start) = (table(1, &[true; 40]), working(&[]), Instant::now());
+    (0..40).for_each(|number| table.note_failed_call(member(number), (), start));
+    let mut look = |table: &mut PathTable<Path, ()>, number: u32| {
+        table.watch(down(number * WATCH_INTERVAL), start + number * WATCH_INTERVAL);
+        table.turn(&mut network, start + number * WATCH_INTERVAL, start + number * WATCH_INTERVAL);
+        network.sent.clone()
+    };
+    let sent = (0..20).map(|number| look(&mut table, number)).last().unwrap();
+    let Path::Bridge(first) = sent[0] else { panic!("{sent:?}") };
+    table.note_return(first);
+    assert_eq!((20..24).map(|number| look(&mut table, number)).last().unwrap()[sent.len()], sent[0]);
+}
