@@ -163,8 +163,9 @@ fn a_neighbour_that_answers_again_is_the_next_bridge_though_it_has_had_its_turn(
         table.turn(&mut network, start + number * WATCH_INTERVAL, start + number * WATCH_INTERVAL);
         network.sent.clone()
     };
-    let sent = (0..20).map(|number| look(&mut table, number)).last().unwrap();
+    // By then the first probe has been given up.
+    let sent = (0..45).map(|number| look(&mut table, number)).last().unwrap();
     let Path::Bridge(first) = sent[0] else { panic!("{sent:?}") };
     table.note_return(first);
-    assert_eq!((20..24).map(|number| look(&mut table, number)).last().unwrap()[sent.len()], sent[0]);
+    assert_eq!((45..49).map(|number| look(&mut table, number)).last().unwrap()[sent.len()], sent[0]);
 }
