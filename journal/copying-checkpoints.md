@@ -26,7 +26,7 @@ Two drains at once could each count on the other's node. So each first tells its
 - A copy that could not be read was taken for worthless, and so for no loss. A bug in the reading then made every source fail, and the drains went on without a word. A drain now goes by what its node lists.
 - Every folder that a node could read counted as its copy. In a local cluster each node reads all the others' folders, so nothing would have been copied.
 
-Copies that are only listed are not read, so a damaged one counts until a fetch meets it.
+A drain does not read the copies that it only lists, so a damaged one counts until a fetch meets it. A restore reads them all.
 
 ## What it costs
 

@@ -8,9 +8,14 @@ use farline::{Client, Result};
 use farline_protocol::map::{COPIES, Member, machines};
 use farline_protocol::model::ids::ShardId;
 use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, Source, StateId};
+use farline_protocol::timing::{DISK_LAG_MAX, PROBE_INTERVAL};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+/// A checkpoint that nobody is saving, and that has not been marked for so long, has lost its command.
+const MARKING_TIME: Duration = DISK_LAG_MAX.saturating_mul(2);
 
 /// Which checkpoints are meant.
 #[derive(Clone, Copy)]
@@ -25,8 +30,10 @@ pub(crate) enum Occasion<'a> {
 struct Disk {
     member: Member,
     folders: Vec<Folder>,
-    /// Whether its copies count.
-    stays: bool,
+    /// Whether a drain of it has been announced, which may yet be refused.
+    may_leave: bool,
+    /// Whether one has begun, or is the occasion.
+    leaves: bool,
     has_data: bool,
     saving: Option<StateId>,
 }
@@ -68,12 +75,30 @@ pub(crate) fn make_up(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Option<String>> {
     let mut setbacks = BTreeMap::<StateId, Setbacks>::new();
+    if let Occasion::Restore(state, _) = occasion {
+        let disks = list(client, nodes, occasion)?;
+        setbacks.insert(state, find_damage(client, &disks, state, observe)?);
+    }
+    let mut last_saving = Instant::now();
     // It ends only after a look that finds nothing to do, since a node that has taken copies may have begun to leave.
     'looking: loop {
         let (disks, mut shortage) = (list(client, nodes, occasion)?, None);
+        if let Some(state) = unmarked(&disks, occasion) {
+            last_saving =
+                if disks.iter().any(|it| it.saving == Some(state)) { Instant::now() } else { last_saving };
+            if last_saving.elapsed() < MARKING_TIME {
+                std::thread::sleep(PROBE_INTERVAL);
+                continue;
+            }
+        }
+        let is_unheard = |node: &SocketAddr| {
+            matches!(occasion, Occasion::Drain(leaver) if leaver != *node)
+                && disks.iter().all(|it| it.member.address != *node)
+        };
+        let unheard = nodes.iter().copied().find(is_unheard);
         for state in concerned(&disks, occasion) {
             let setbacks = setbacks.entry(state).or_default();
-            let plan = plan(&disks, state, occasion, setbacks);
+            let plan = plan((&disks, unheard), state, occasion, setbacks);
             if !plan.fetches.is_empty() {
                 let folders = disks.iter().flat_map(|it| &it.folders);
                 let dated = (state, crate::catalogue::time_of(state, folders));
@@ -86,6 +111,43 @@ pub(crate) fn make_up(
     }
 }
 
+/// A drain leaves as many good copies as it has found, whichever those are. A restore gives up logs that were known to be good.
+fn find_damage(
+    client: &mut Client,
+    disks: &[Disk],
+    state: StateId,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Setbacks> {
+    let parts = |disk: &Disk| {
+        let part = |(folder, it): (&Folder, &Contents)| Part {
+            folder: folder.path.clone(),
+            shards: it.shards.clone(),
+            table: None,
+        };
+        Vec::from_iter(disk.parts(state).map(part))
+    };
+    let (mut left, mut setbacks) =
+        (Vec::from_iter(disks.iter().map(|it| (it.member.address, parts(it)))), Setbacks::default());
+    // A result does not name the folder, so a node checks one at a time.
+    while let round =
+        BTreeMap::from_iter(left.iter_mut().filter_map(|(node, parts)| Some((*node, parts.pop()?))))
+        && !round.is_empty()
+    {
+        let checks = round.iter().map(|(&node, part)| (node, Job::Check(vec![part.clone()])));
+        let results = jobs::try_jobs(client, "counting copies", checks, observe)?;
+        let mut note =
+            |node, shard, reason| setbacks.sources.insert((node, round[&node].folder.clone(), shard), reason);
+        for (node, reason) in results.absent {
+            round[&node].shards.iter().for_each(|&shard| _ = note(node, shard, reason.clone()));
+        }
+        for (node, result) in results.finished {
+            let JobResult::Checked(damaged) = result else { return Err(jobs::unexpected(result)) };
+            damaged.into_iter().for_each(|(shard, reason)| _ = note(node, shard, reason));
+        }
+    }
+    Ok(setbacks)
+}
+
 fn list(client: &mut Client, nodes: &[SocketAddr], occasion: Occasion<'_>) -> Result<Vec<Disk>> {
     // Of two drains at once, the later thus sees the earlier, and counts on no copy that is about to go.
     if let Occasion::Drain(node) = occasion {
@@ -93,7 +155,7 @@ fn list(client: &mut Client, nodes: &[SocketAddr], occasion: Occasion<'_>) -> Re
     }
     let mut disks = list_with(client, nodes, Vec::new())?;
     match occasion {
-        Occasion::Drain(node) => disks.iter_mut().for_each(|it| it.stays &= it.member.address != node),
+        Occasion::Drain(node) => disks.iter_mut().for_each(|it| it.leaves |= it.member.address == node),
         Occasion::Restore(_, []) => {}
         Occasion::Restore(_, from) => {
             // A node's own folder is one copy, however many others can read it.
@@ -117,10 +179,19 @@ fn list_with(client: &mut Client, nodes: &[SocketAddr], others: Vec<PathBuf>) ->
     let disk = |(node, result)| {
         let JobResult::Listed { folders, has_data, is_leaving, saving, .. } = result else { return None };
         let member = members.iter().find(|it| it.address == node)?.clone();
-        let stays = !is_leaving && !member.draining;
-        Some(Disk { member, folders, stays, has_data, saving: saving.map(|(_, state)| state) })
+        let (may_leave, leaves) = (is_leaving, member.draining);
+        Some(Disk { member, folders, may_leave, leaves, has_data, saving: saving.map(|(_, state)| state) })
     };
     Ok(listed.into_iter().filter_map(disk).collect())
+}
+
+/// The checkpoint that is being taken, if the node to be drained has a part in it. That will count on the node's copies.
+fn unmarked(disks: &[Disk], occasion: Occasion<'_>) -> Option<StateId> {
+    let Occasion::Drain(node) = occasion else { return None };
+    let leaver = disks.iter().find(|it| it.member.address == node)?;
+    let saved = leaver.folders.iter().filter(|it| it.contents.is_ok()).map(|it| it.state);
+    let marked = disks.iter().flat_map(|it| &it.folders).filter(|it| it.confirmed).map(|it| it.state).max();
+    saved.chain(leaver.saving).max().filter(|&newest| Some(newest) > marked)
 }
 
 /// The newest comes first.
@@ -135,9 +206,19 @@ fn concerned(disks: &[Disk], occasion: Occasion<'_>) -> Vec<StateId> {
     BTreeSet::from_iter(confirmed).into_iter().rev().filter(is_held).collect()
 }
 
-fn plan(disks: &[Disk], state: StateId, occasion: Occasion<'_>, setbacks: &Setbacks) -> Plan {
-    let keepers = || disks.iter().filter(|it| it.stays && it.has_data);
-    let wanted = machines(keepers().map(|it| &it.member)).clamp(1, COPIES);
+/// A member that is `unheard` may only be slow.
+fn plan(
+    (disks, unheard): (&[Disk], Option<SocketAddr>),
+    state: StateId,
+    occasion: Occasion<'_>,
+    setbacks: &Setbacks,
+) -> Plan {
+    let firm = disks.iter().filter(|it| it.has_data && !it.leaves && !it.may_leave);
+    let are_enough = machines(firm.map(|it| &it.member)) >= COPIES;
+    // Otherwise some of the other drains will be refused, and nobody knows which. So each of their nodes needs a copy.
+    let stays = |disk: &Disk| !(disk.leaves || (disk.may_leave && are_enough));
+    let keepers = || disks.iter().filter(|it| stays(it) && it.has_data);
+    let wanted = if are_enough { COPIES } else { machines(keepers().map(|it| &it.member)).max(1) };
     let shard_count = disks.iter().flat_map(|it| it.parts(state)).map(|(_, it)| it.shard_count).max();
     // How many shards each has or is to get, and how many it is to give.
     let held = |disk: &Disk| disk.parts(state).map(|(_, it)| it.shards.len()).sum::<usize>();
@@ -150,7 +231,7 @@ fn plan(disks: &[Disk], state: StateId, occasion: Occasion<'_>, setbacks: &Setba
             setbacks.sources.get(&(disk.member.address, folder.path.clone(), shard))
         };
         let sound = Vec::from_iter(copies.iter().copied().filter(|it| flaw(it).is_none()));
-        let mut holders = Vec::from_iter(sound.iter().filter(|it| it.0.stays).map(|it| &it.0.member));
+        let mut holders = Vec::from_iter(sound.iter().filter(|it| stays(it.0)).map(|it| &it.0.member));
         // A damaged copy is not replaced.
         let would_add = |holders: &[&Member], disk: &Disk| {
             holders.iter().all(|it| it.machine != disk.member.machine)
@@ -164,7 +245,7 @@ fn plan(disks: &[Disk], state: StateId, occasion: Occasion<'_>, setbacks: &Setba
                     && !setbacks.takers.contains_key(&it.member.address)
             };
             let taker = keepers().filter(suits).min_by_key(|it| shares[&it.member.address]);
-            let source = sound.iter().min_by_key(|it| given.get(&it.0.member.address));
+            let source = sound.iter().min_by_key(|it| (!it.1.confirmed, given.get(&it.0.member.address)));
             let Some((taker, &(giver, folder))) = taker.zip(source) else { break };
             *shares.entry(taker.member.address).or_default() += 1;
             *given.entry(giver.member.address).or_default() += 1;
@@ -182,6 +263,10 @@ fn plan(disks: &[Disk], state: StateId, occasion: Occasion<'_>, setbacks: &Setba
             let reason = setbacks.takers.values().next().or_else(|| copies.iter().find_map(flaw));
             let reason = reason.map_or("no further node with --data can take it", String::as_str);
             plan.shortage = Some(format!("is short of a copy of shard {shard}: {reason}"));
+        } else if let Some(node) = unheard.filter(|_| matters && !are_enough) {
+            let shortage =
+                || format!("is short of a copy of shard {shard}: node {node} has not listed its disk");
+            plan.shortage.get_or_insert_with(shortage);
         }
     }
     plan

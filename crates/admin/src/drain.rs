@@ -7,8 +7,8 @@ use crate::restore::members::probe;
 use crate::{schedule, uncounted};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
-use farline_protocol::map::{COPIES, Map, Member};
-use farline_protocol::model::ids::{Epoch, JobId};
+use farline_protocol::map::{COPIES, Cause, Map, Member};
+use farline_protocol::model::ids::{Epoch, JobId, MemberIndex};
 use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_TABLES};
 use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT};
 use farline_protocol::wire::message::{Rejection, Request, Response, Status};
@@ -45,7 +45,11 @@ impl Wish {
 }
 
 pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
-    let drained = hand_checkpoints_over(client, address).and_then(|()| ask_to_drain(client, address));
+    dispensable(client, address)?;
+    // A checkpoint that began before the map shows the drain would count on the node.
+    let drained = schedule::holding(client, &mut |_| {}, |client, _| {
+        hand_checkpoints_over(client, address).and_then(|()| ask_to_drain(client, address))
+    });
     if drained.is_err() {
         jobs::tell(
             client,
@@ -71,11 +75,13 @@ fn dispensable(client: &mut Client, address: SocketAddr) -> Result<(Member, Arc<
 
 fn hand_checkpoints_over(client: &mut Client, address: SocketAddr) -> Result<()> {
     let (_, map) = dispensable(client, address)?;
-    let is_asked = |it: &SocketAddr| *it == address || jobs::is_active(&map, *it);
-    let nodes = Vec::from_iter(map.members.iter().map(|it| it.address).filter(is_asked));
+    let address_of = |it: MemberIndex| map.members[it.index()].address;
+    let is_asked = |&it: &MemberIndex| address_of(it) == address || map.cause(it) != Some(Cause::Lost);
+    let nodes = Vec::from_iter(map.indexes().filter(is_asked).map(address_of));
     copies::make_up(client, &nodes, Occasion::Drain(address), &mut |_| {})?.map_or(Ok(()), |shortage| {
         Err(Error::Failed(format!(
-            "{address} was not drained, since without it {shortage}; mend that, or delete its folder of that checkpoint"
+            "{address} was not drained, since without it {shortage}; mend that, or first move its folder \
+             of that checkpoint to another machine, where `farline restore --from` can read it"
         )))
     })
 }

@@ -2,14 +2,20 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::process::Command;
+use std::time::Duration;
 
+use farline::rpc::Rpc;
 use farline_admin::Admin;
 use farline_admin::local::{LocalCluster, Plan};
 use farline_protocol::map::Opened;
+use farline_protocol::model::ids::JobId;
+use farline_protocol::model::job::Job;
+use farline_protocol::wire::message::Request;
 
 use crate::advice::run;
 use crate::awaiting::amend_the_store;
-use crate::common::{FARLINE, calm_map, fail, json, wait_until};
+use crate::common::{FARLINE, calm_map, fail, json, succeed, wait_until};
 use crate::lab::{Lab, is_full};
 use crate::marks::kill_all;
 use crate::trailing::member;
@@ -53,6 +59,11 @@ fn await_leaving(lab: &Lab, node: usize, address: SocketAddr) {
     wait_until("its disk has gone", || fs::remove_dir_all(lab.disk(node)).is_ok());
 }
 
+fn kept_checkpoint(lab: &Lab) -> String {
+    let report = lab.with_every_member(|| json(&mut lab.farline("checkpoint --keep 9")), is_full);
+    report["name"].as_str().unwrap().to_owned()
+}
+
 fn copies(lab: &Lab, checkpoint: &str) -> usize {
     let listed = farline_admin::checkpoints(&lab.name(), &[]).unwrap().checkpoints;
     listed.iter().find(|it| it.name == checkpoint).map_or(0, |it| it.copies)
@@ -61,10 +72,7 @@ fn copies(lab: &Lab, checkpoint: &str) -> usize {
 #[test]
 fn every_checkpoint_can_be_restored_after_all_holders_of_a_shard_were_drained() {
     let lab = Lab::new(6);
-    let take = || {
-        let report = lab.with_every_member(|| json(&mut lab.farline("checkpoint --keep 9")), is_full);
-        (report["name"].as_str().unwrap().to_owned(), lab.contents())
-    };
+    let take = || (kept_checkpoint(&lab), lab.contents());
     let earlier = take();
     run(&lab, &["update wide 7.balance+=5 8.balance+=-5"]);
     let later = take();
@@ -112,7 +120,10 @@ fn a_drain_is_refused_while_its_copies_have_nowhere_to_go_and_then_hands_over_on
     let _nodes = add_nodes(&lab, 1);
     let (obstacle, address) = (lab.disk(3).join(format!("checkpoint-{name}")), member(&lab, 0).address);
     fs::write(&obstacle, "").unwrap();
-    fail(&mut lab.farline(&format!("drain {address}")), "was not drained");
+    fail(
+        &mut lab.farline(&format!("drain {address}")),
+        "move its folder of that checkpoint to another machine",
+    );
     assert!(lab.map().members.iter().all(|it| !it.draining));
 
     fs::remove_file(obstacle).unwrap();
@@ -125,4 +136,48 @@ fn a_drain_is_refused_while_its_copies_have_nowhere_to_go_and_then_hands_over_on
     await_leaving(&lab, 0, address);
     run(&lab, &[&format!("restore --force --checkpoint {name}")]);
     assert!(lab.contents() == contents);
+}
+
+#[test]
+fn drains_wait_for_a_checkpoint_that_counts_on_their_nodes() {
+    let lab = Lab::new(3);
+    let (contents, _nodes) = (lab.contents(), add_nodes(&lab, 3));
+    let (addresses, mut drains) = ([0, 1, 2].map(|node| member(&lab, node).address), None);
+    let drain_before_the_marks = |progress: farline_admin::Progress| {
+        if progress.stage == "confirming" && drains.is_none() {
+            drains = Some(addresses.map(|it| lab.farline(&format!("drain {it}")).spawn().unwrap()));
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    };
+    let name = lab.client().checkpoint(drain_before_the_marks).unwrap().name;
+    assert!(drains.unwrap().iter_mut().all(|drain| drain.wait().unwrap().success()));
+    addresses.into_iter().enumerate().for_each(|(node, address)| await_leaving(&lab, node, address));
+    assert_eq!(copies(&lab, &name), 3);
+    run(&lab, &[&format!("restore --force --checkpoint {name}")]);
+    assert!(lab.contents() == contents);
+}
+
+#[test]
+fn a_node_whose_own_drain_will_be_refused_takes_copies_too() {
+    let lab = Lab::new(4);
+    let (name, address) = (lab.full_checkpoint(), member(&lab, 0).address);
+    let announcement = Request::Job(JobId(7), Some(Job::Leave(true)));
+    lab.client().ask(Some(member(&lab, 1).address), &announcement).unwrap();
+    run(&lab, &[&format!("drain {address}")]);
+    await_leaving(&lab, 0, address);
+    assert_eq!(copies(&lab, &name), 3);
+}
+
+#[test]
+fn a_drain_does_without_a_disk_that_hangs_in_a_copy() {
+    let lab = Lab::new(5);
+    let names = [kept_checkpoint(&lab), kept_checkpoint(&lab)];
+    // Nobody opens the other end.
+    succeed(Command::new("mkfifo").arg(lab.file(4, &names[1], "manifest-draft")));
+    let address = member(&lab, 0).address;
+    let mut drain = lab.farline(&format!("drain {address}")).spawn().unwrap();
+    wait_until("the drain is over", || drain.try_wait().unwrap().is_some());
+    assert!(drain.wait().unwrap().success());
+    await_leaving(&lab, 0, address);
+    assert_eq!(names.map(|name| copies(&lab, &name)), [3, 3]);
 }

@@ -62,6 +62,18 @@ fn so_does_a_forced_restore_of_a_cluster_that_serves() {
 }
 
 #[test]
+fn a_damaged_copy_does_not_count() {
+    let room = Room::serving(5);
+    room.confirm(2);
+    let holders = room.holders();
+    let checkpoint = json(&mut room.farline("checkpoint"))["name"].as_str().unwrap().to_owned();
+    fs::write(room.disk(holders[0]).join(format!("checkpoint-{checkpoint}/records")), "").unwrap();
+    (0..5).for_each(|node| room.spoil(node, "full"));
+    room.run(&format!("restore --force --checkpoint {checkpoint}"));
+    assert_outlasts_two_disks(room, &holders, &checkpoint);
+}
+
+#[test]
 fn the_logs_are_kept_while_no_disk_takes_that_copy() {
     let (mut room, holders) = stuck();
     let checkpoint = stop_short_of_a_copy(&mut room);

@@ -100,7 +100,10 @@ impl DataDirectory {
 
     /// Makes the folder of a new checkpoint, in the room of any that were never finished.
     pub fn begin(&self, state: StateId) -> Result<PathBuf> {
-        self.remove(|_, folder| is_unfinished(folder))?;
+        // The folder of a copy is unfinished too, for as long as that is under way.
+        if let Some(_turn) = self.take_turn_to_copy() {
+            self.remove(|_, folder| is_unfinished(folder))?;
+        }
         self.make_folder(state)
     }
 
@@ -404,4 +407,25 @@ pub fn list(
         has_data,
         is_leaving,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use farline_config::ClusterName;
+
+    #[test]
+    fn a_new_checkpoint_leaves_the_folder_of_a_copy_that_is_under_way() {
+        let folder = tempfile::tempdir().unwrap();
+        let cluster = Whereabouts::of(&ClusterName::Directory(folder.path().into())).unwrap();
+        let data = DataDirectory::open(&folder.path().join("data"), &cluster).unwrap();
+        let [copied, next, last] =
+            [1, 2, 3].map(|it| format!("{it}-000000000000000a-1-{it}").parse().unwrap());
+        let (turn, copy) = (data.take_turn_to_copy(), data.make_folder(copied).unwrap());
+        data.begin(next).unwrap();
+        assert!(copy.exists());
+        drop(turn);
+        data.begin(last).unwrap();
+        assert!(!copy.exists());
+    }
 }

@@ -94,6 +94,8 @@ pub struct CheckpointStore {
     last_save: Option<(JobId, StateId)>,
     /// The oldest listing of its own directory alone that may not have ended.
     probe: Option<Arc<Tracker>>,
+    /// The copies that may not have ended.
+    copies: Vec<Arc<Tracker>>,
     schedule: Arc<Schedule>,
     /// The newest checkpoint that was on the disk at the start, until the node knows whether that is its cluster's.
     inherited: Option<(StateId, u64)>,
@@ -121,6 +123,7 @@ impl CheckpointStore {
             jobs: VecDeque::new(),
             last_save: None,
             probe: None,
+            copies: Vec::new(),
             schedule,
             inherited,
             leaving_since: None,
@@ -218,10 +221,15 @@ impl CheckpointStore {
             let walker = if let Job::Abandon(scan) = job { self.find(scan).cloned() } else { None };
             let saving = self.saving(Instant::now());
             let is_probe = matches!(&job, Job::List { others, .. } if others.is_empty());
-            let does_disk_hang = self.does_disk_hang();
+            let (does_disk_hang, is_copy) = (self.does_disk_hang(), matches!(job, Job::Copy { .. }));
+            self.copies.retain(|it| it.result.get().is_none());
+            // It holds the turn that all others would wait for. A silent source costs it less time than this.
+            let does_copy_hang =
+                self.copies.iter().any(|it| it.has_stood_still(Instant::now(), 2 * DISK_LAG_MAX));
             self.start(id, move |tracker| {
                 match job {
                     Job::List { .. } if does_disk_hang => bail!(DISK_HANGS),
+                    Job::Copy { .. } if does_copy_hang => bail!(DISK_HANGS),
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
                     Job::Confirm { .. } if data.is_none() => {
                         schedule.timetable().note_checkpoint(Instant::now());
@@ -271,6 +279,7 @@ impl CheckpointStore {
                 }
                 Ok(JobResult::Done)
             });
+            self.copies.extend(self.find(id).cloned().filter(|_| is_copy));
             if is_probe && self.probe.as_ref().is_none_or(|it| it.result.get().is_some()) {
                 self.probe = self.find(id).cloned();
             }
