@@ -10,6 +10,7 @@ Found by a tester who read the fix of bugs 481 and 486, on real processes.
 | One hung disk kept a drain from ever beginning. | Its first copy held the turn, and each later one said that it was busy. | A node whose copy has stood still says that its disk hangs. | `a_drain_does_without_a_disk_that_hangs_in_a_copy` |
 | A checkpoint had a drain refused. | It cleared the copy's new folder away as unfinished. | Nothing is cleared during a copy. | `a_new_checkpoint_leaves_the_folder_of_a_copy_that_is_under_way` |
 | A forced restore counted damaged copies. | It read only one of each shard. | It reads them all, and other nodes make up for the damaged ones. | `a_damaged_copy_does_not_count` |
+| A forced restore among three nodes was refused, since one's data directory had gone. An existing test found this. | That node still passed for one that can keep a copy. | It counts as having no directory. | `a_restore_does_without_a_data_directory_that_has_gone` |
 
 **Cost.** A forced restore beside logs reads the checkpoint three more times. A drain waits up to 10 s for the mark of a checkpoint whose command has died.
 

@@ -7,7 +7,9 @@ use crate::restore::members;
 use farline::{Client, Result};
 use farline_protocol::map::{COPIES, Member, machines};
 use farline_protocol::model::ids::ShardId;
-use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, Source, StateId};
+use farline_protocol::model::job::{
+    Contents, Folder, Job, JobResult, NO_DATA_DIRECTORY, Part, Source, StateId,
+};
 use farline_protocol::timing::{DISK_LAG_MAX, PROBE_INTERVAL};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -213,11 +215,16 @@ fn plan(
     occasion: Occasion<'_>,
     setbacks: &Setbacks,
 ) -> Plan {
-    let firm = disks.iter().filter(|it| it.has_data && !it.leaves && !it.may_leave);
+    // Only a try shows that a directory has gone.
+    let has_data = |disk: &Disk| {
+        disk.has_data
+            && setbacks.takers.get(&disk.member.address).is_none_or(|it| !it.ends_with(NO_DATA_DIRECTORY))
+    };
+    let firm = disks.iter().filter(|it| has_data(it) && !it.leaves && !it.may_leave);
     let are_enough = machines(firm.map(|it| &it.member)) >= COPIES;
     // Otherwise some of the other drains will be refused, and nobody knows which. So each of their nodes needs a copy.
     let stays = |disk: &Disk| !(disk.leaves || (disk.may_leave && are_enough));
-    let keepers = || disks.iter().filter(|it| stays(it) && it.has_data);
+    let keepers = || disks.iter().filter(|it| stays(it) && has_data(it));
     let wanted = if are_enough { COPIES } else { machines(keepers().map(|it| &it.member)).max(1) };
     let shard_count = disks.iter().flat_map(|it| it.parts(state)).map(|(_, it)| it.shard_count).max();
     // How many shards each has or is to get, and how many it is to give.

@@ -13,7 +13,9 @@ use anyhow::{Context, Result, bail, ensure};
 use farline::Client;
 use farline::rpc::{self, Rpc, draw_random};
 use farline_protocol::model::ids::{JobId, ShardId};
-use farline_protocol::model::job::{Contents, Job, JobResult, Part, Progress, Source, StateId};
+use farline_protocol::model::job::{
+    Contents, Job, JobResult, NO_DATA_DIRECTORY, Part, Progress, Source, StateId,
+};
 use farline_protocol::timing::{DISK_LAG_MAX, PROBE_INTERVAL};
 use farline_protocol::wire::message::{Request, Response};
 use rustix::fs::{Advice, fadvise};
@@ -138,6 +140,7 @@ pub fn copy(
     sources: &[Source],
     tracker: &Tracker,
 ) -> Result<JobResult> {
+    ensure!(data.is_there()?, NO_DATA_DIRECTORY);
     let Some(_turn) = data.take_turn_to_copy() else {
         std::thread::sleep(PROBE_INTERVAL);
         return Ok(JobResult::Done);

@@ -94,6 +94,10 @@ impl DataDirectory {
         self.copying.try_lock().ok()
     }
 
+    pub fn is_there(&self) -> Result<bool> {
+        is_directory(&self.place.path())
+    }
+
     pub fn folder(&self, state: StateId) -> PathBuf {
         self.place.path().join(format!("{PREFIX}{state}"))
     }
