@@ -12,6 +12,10 @@ The command also took any later refusal for the first.
 and records the others as a salvage's losses, so reads of them fail, and `export --surviving` has the rest. It must name every absent disk. The receipt's line gets a history in between, as after a salvage,
 so no client is told that its updates were kept. The same order serves after a power cut that has cost three disks.
 
+**A wrong guess.** At first the cut with the most shards won at any age, and a whole one always. But former holders keep old chains of shards that have moved, so a tester was served a state from before the last `sync`,
+though nine shards in ten had the synced one. A cut with all that was durable now comes first, and `status` names `--partial` beside `--force` where they differ (`a_part_of_the_durable_state_can_be_kept_though_an_old_state_is_whole`).
+A disk that was named in `--without` and returns is emptied like any other of the old cluster, though it has the lost shards. The operator has given it up.
+
 **Options.** To keep the old tables until the load is over needs twice the memory. To let `--force` give shards up needed no new word, but a script that forces a recovery would then lose
 records where it had been refused, even for a sector that fails to read for a moment.
 

@@ -24,7 +24,7 @@ pub struct Arguments {
     /// Go back to the last whole state on the disks, even if that is older than one which was durable, or than a checkpoint
     #[arg(long)]
     force: bool,
-    /// As --force, but if the disks have no whole state, keep the shards that they have. The others' records are lost, as in a salvage
+    /// As --force, but if the disks lack the last durable state of some shards, keep it for the rest. Those shards' records are lost, as in a salvage
     #[arg(long, conflicts_with = "empty")]
     partial: bool,
     /// Keep no tables

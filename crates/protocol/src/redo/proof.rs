@@ -62,7 +62,8 @@ impl<'a> Proof<'a> {
         }
     }
 
-    /// P14: where no cut has every shard, the highest of those that have the catalog and the most, and the shards that it lacks.
+    /// P14: the highest of the cuts that have the catalog and the most shards, and those that it lacks. One with all that was
+    /// durable comes first, since a disk may still have old chains of shards that have moved.
     pub fn fullest_cut_up_to(
         self,
         last: CutNumber,
@@ -80,7 +81,9 @@ impl<'a> Proof<'a> {
             Vec::from_iter(ends.into_iter().filter_map(state))
         };
         let states = receipt.line().flat_map(fullest);
-        states.max_by_key(|((origin, cut), lacking)| (Reverse(lacking.len()), *cut, origin.history))
+        states.max_by_key(|((origin, cut), lacking)| {
+            (Some(*cut) >= receipt.claim.cut, Reverse(lacking.len()), *cut, origin.history)
+        })
     }
 
     fn holdings(self, origin: Origin) -> impl Iterator<Item = &'a Holding> {

@@ -110,7 +110,7 @@ pub struct Order {
     pub without: Vec<SocketAddr>,
     /// Whether any R will do.
     pub is_forced: bool,
-    /// Whether one will do that lacks some shards, if there is no other. Their records are then lost, as in a salvage.
+    /// Whether one will do that lacks some shards, if no whole one has all that was durable. Their records are then lost, as in a salvage.
     pub is_partial: bool,
     /// Whether no table is to be kept.
     pub is_empty: bool,

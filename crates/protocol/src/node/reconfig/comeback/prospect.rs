@@ -27,12 +27,13 @@ impl Findings<'_> {
         }
         let missing = Vec::from_iter(missing);
         let (without, plain) = (missing.clone(), Order::default());
+        let partial = Order { without: without.clone(), is_partial: true, ..plain.clone() };
         let orders = [
             plain.clone(),
             Order { without: without.clone(), ..plain.clone() },
             Order { is_forced: true, ..plain.clone() },
             Order { without: without.clone(), is_forced: true, ..plain.clone() },
-            Order { without: without.clone(), is_partial: true, ..plain.clone() },
+            partial.clone(),
             Order { without, is_empty: true, ..plain },
         ];
         let way = orders.iter().find_map(|order| Some((order, self.verdict(Some(order)).ok()?)));
@@ -46,6 +47,13 @@ impl Findings<'_> {
             && !reason.contains(&refusal)
         {
             reason += &format!("; no order can keep the tables whole, since {refusal}");
+        }
+        if let Some((_, old)) = way.as_ref().filter(|(order, _)| order.is_forced)
+            && let Ok(part) = self.verdict(Some(&partial))
+            && part.state != old.state
+        {
+            let (options, loses) = (options(&partial).join(" "), self.recovery_loses(&part));
+            reason += &format!("; a recovery with {options} would keep the later state, and lose {loses}");
         }
         let are_logs_away = !missing.is_empty() || (receipt.is_none() && self.stored.awaits_redo_logs());
         // So many disks may have a confirmed update among themselves.
@@ -102,8 +110,9 @@ impl Findings<'_> {
         match last_change.filter(|&last| last > cut) {
             _ if !verdict.lost_shards.is_empty() => {
                 let (lost, all) = (verdict.lost_shards.len(), verdict.shard_count);
+                let too = if Some(cut) < verdict.receipt.claim.cut { ", confirmed ones too" } else { "" };
                 format!(
-                    "the records of {lost} of the {all} shards, even those that `sync` has confirmed, and all updates after cut {cut}"
+                    "the records of {lost} of the {all} shards, even those that `sync` has confirmed, and all updates after cut {cut}{too}"
                 )
             }
             _ if verdict.may_be_outdated => {

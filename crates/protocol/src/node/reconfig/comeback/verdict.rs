@@ -87,10 +87,11 @@ impl Findings<'_> {
         let last = last.unwrap_or(CutNumber::END);
         let whole = proof.highest_cut_up_to(last, &receipt, shard_count).filter(|_| !is_empty);
         // Logs that have never been whole have nothing that anybody has counted on.
-        let may_lack_shards = is_partial && whole.is_none() && receipt.claim.cut.is_some();
+        let may_lack_shards = is_partial && whole.map(|(_, cut)| cut) < receipt.claim.cut;
         let fullest = may_lack_shards.then(|| proof.fullest_cut_up_to(last, &receipt, shard_count)).flatten();
         let (state, lost_shards) = fullest.map_or((whole, Vec::new()), |(state, lost)| (Some(state), lost));
         let cut = state.map(|(_, cut)| cut);
+        let whole_cut = cut.filter(|_| lost_shards.is_empty());
         if !is_empty {
             self.require_state(&receipt, cut, is_forced)?;
         }
@@ -102,7 +103,7 @@ impl Findings<'_> {
             self.require_all_struck(&receipt, &found, without)?;
         }
         let (checkpoint_beyond, replacement) =
-            (self.checkpoint_beyond(&receipt, whole.map(|(_, cut)| cut)), self.replacement(&receipt));
+            (self.checkpoint_beyond(&receipt, whole_cut), self.replacement(&receipt));
         let may_be_outdated = replacement.is_some() || self.is_passed_over(&found, has_majority);
         if let Some(checkpoint) = checkpoint_beyond.filter(|_| !is_forced) {
             return Err(format!("checkpoint {checkpoint} has later updates than the redo logs"));
@@ -113,9 +114,7 @@ impl Findings<'_> {
             rolls,
             state,
             shard_count,
-            is_proven: has_majority
-                && whole.map(|(_, cut)| cut) >= receipt.claim.cut
-                && self.stored.displaced.is_empty(),
+            is_proven: has_majority && whole_cut >= receipt.claim.cut && self.stored.displaced.is_empty(),
             lost_shards,
             may_be_outdated,
             later_checkpoint: checkpoint_beyond.or(replacement),

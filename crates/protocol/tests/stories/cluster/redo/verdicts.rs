@@ -180,12 +180,7 @@ fn a_recovery_that_loses_a_third_disk_still_leaves_what_the_survivors_had() {
     story.order(&[1, 2, 3], Order { is_forced: true, ..Order::default() });
     assert!(story.await_operator().reason.contains("do not have every shard"));
 
-    let old = story.rig.map().clone();
-    let is_lost = |id: &u64| {
-        let holders = &old.placement(story.table.place(*id).shard()).holders;
-        holders.iter().all(|it| old.members[it.index()].address < crate::member(4).address)
-    };
-    let lost = Vec::from_iter((0..RECORDS).filter(is_lost));
+    let lost = only_on_the_first_three(&story);
     assert!(!lost.is_empty());
     story.order(&[1, 2, 3], Order { is_partial: true, ..Order::default() });
     assert_comes_back_without(&mut story, &lost);
@@ -195,6 +190,31 @@ fn a_recovery_that_loses_a_third_disk_still_leaves_what_the_survivors_had() {
     story.cut_power_of(&[4, 5, 6]);
     story.reboot(&[4, 5, 6]);
     assert_comes_back_without(&mut story, &lost);
+}
+
+#[test]
+fn a_part_of_the_durable_state_can_be_kept_though_an_old_state_is_whole() {
+    let mut story = Story::with_five();
+    let old = story.disks.clone();
+    story.update(7);
+    story.await_all_durable();
+    let lost = only_on_the_first_three(&story);
+    story.cut_power_of(&ALL);
+    story.disks.extend([1, 2, 3].map(|node| (node, old[&node].after_power_cut())));
+    story.reboot(&ALL);
+    let prospect = story.await_operator();
+    assert!(prospect.options == ["--force"] && prospect.reason.contains("--partial"), "{prospect:?}");
+    story.order(&[], Order { is_partial: true, ..Order::default() });
+    assert_comes_back_without(&mut story, &lost);
+}
+
+fn only_on_the_first_three(story: &Story) -> Vec<u64> {
+    let map = story.rig.map();
+    let is_so = |id: &u64| {
+        let holders = &map.placement(story.table.place(*id).shard()).holders;
+        holders.iter().all(|it| map.members[it.index()].address < crate::member(4).address)
+    };
+    Vec::from_iter((0..RECORDS).filter(is_so))
 }
 
 #[track_caller]
