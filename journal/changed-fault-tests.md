@@ -195,14 +195,16 @@ The new rig `Machines` waits for a first `sync` once it has founded its cluster,
 
 ## Tests that depended on chance
 
-[The causes](flaky-tests.md#after-a-failure-in-ci) are told elsewhere. These changes have yet to be read by somebody who did not write them.
+[The causes](flaky-tests.md#after-a-failure-in-ci) are told elsewhere.
 
 | Change | Why its author finds it as strict |
 | --- | --- |
 | `updates_that_wait_in_the_combiner_when_their_writer_is_evicted_happen_once` has a new cluster for each scene, and a writer that moves only in calls. | It has the same faults, checks and limit. A scene in which the updates stay in the combiner now fails it, unless the map has changed or the holder's 0.8 s have passed. It used to be played again in silence. A new story has the same case without a clock, for a first drop and a later one. |
+| `Sandbox::processes` returns only when those that are ending have ended. | It returns the same list, which it takes before it waits. |
+| The examiner's deserter gives up its place after stages 1, 7 and so on, and not 6, 12 and so on. | The rounds, limits and checks are the same, and the whole fence meets more desertions. |
 
 Two tests that were expected to fail were replaced with their fixes. That of bug 507 now has more clients, and three kinds of restart. That of bug 444 required a killed part's file to be replaced, which nothing can do.
-It now requires that the next run starts from one whole result. Another reader has yet to check both.
+It now requires that the next run starts from one whole result.
 
 ## Checkpoints that move, and recoveries of a part
 
@@ -223,5 +225,22 @@ A slow member [is now sent its posts](the-tail-at-a-fixed-rate.md) until it owes
 | `a_post_that_was_withheld_is_sent…` holds the posts up, where it froze the member. | It needs 100 batches, for which no member may stand still. It also counts the posts that pile up, as the first story did. |
 | The fleet's starved machine must fetch no post, where it had to fetch some. | The run and its audit are the same, and batches must be backed. The seeds of eight members or more still have to fetch. |
 | `a_member_whose_partners_have_all_crashed…` also runs each script with two members standing still. | It keeps its 54 runs and its checks. With three, hardly an update is acknowledged, so only 5 of their crashes found a victim. They met the case three times before, and now never. The new runs meet it 15 times. |
-| `Sandbox::processes` returns only when those that are ending have ended. | It returns the same list, which it takes before it waits. |
-| The examiner's deserter gives up its place after stages 1, 7 and so on, and not 6, 12 and so on. | The rounds, limits and checks are the same, and the whole fence meets more desertions. |
+
+## What a second reader found in those
+
+Somebody who had written none of the changes of the last three sections read them all, and ran nothing. The verdicts are model-labelled. These are weaker, and the sections above do not say so.
+
+- `second-cluster.ron` now passes, on 4 seeds where it had 200, since simulated stores without disks let permits lapse. The case that is still open, `farline start` with no logs, has no test.
+- The two tests of drains are stricter on copies, but no test requires `renew_checkpoint` to take one any more. One of them had shown bug 520.
+- `waiting-machines-call-a-lost-rack.py` is deleted. Its successors count calls, but cut no rack off among real nodes.
+- `discard-leaves-damaged-copies.py` is deleted. Its successor renames tables, with no real salvage or restore.
+- The audit's `restore_after_drains` counts no copies, and no longer tries `--from` a drained disk. The warning has gone, and so has its test.
+
+The limit of 96 posts, the fleet that no longer fetches, and the test of bug 444 are weaker in the ways that are stated above. No seed runs a recovery of a part. These had not been listed, and are not weaker.
+
+- The scripts of the corrected clock and of the drains have become tests. The first makes 3 updates, where it made about 40.
+- The script of bug 511 passes lists, which is the case that is left. Arrays have new tests.
+- The stories of bugs 474 and 475 are no longer ignored, and three other tests have further checks.
+- Several rigs have new fields, or helpers that have been split. `slow_locks::submit` adds 1 where it added 0.
+
+**A lead.** The other scripts of `sizeable.rs` that use `three_lag` may reach their cases as seldom as the one of crashed partners did.
