@@ -24,7 +24,6 @@ use std::fs::File;
 use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -32,7 +31,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 const READ_BYTES_MAX: u64 = BLOCK_BYTES_MAX as u64;
 
 /// See [`Job::Read`].
-pub fn read(folder: &Path, name: &str, ranges: &[Range<u64>]) -> Result<Vec<u8>> {
+pub fn read(folder: &Path, name: &str, ranges: &[(u64, u64)]) -> Result<Vec<u8>> {
     ensure!([RECORDS, MANIFEST, CONFIRMED, SEQUEL].contains(&name), "a checkpoint has no file {name:?}");
     let (path, mut bytes) = (folder.join(name), Vec::new());
     let mut read = || {
@@ -40,9 +39,9 @@ pub fn read(folder: &Path, name: &str, ranges: &[Range<u64>]) -> Result<Vec<u8>>
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             opened => opened?,
         };
-        for range in ranges {
-            let length = range.end.saturating_sub(range.start).min(READ_BYTES_MAX - bytes.len() as u64);
-            file.seek(SeekFrom::Start(range.start))?;
+        for &(offset, length) in ranges {
+            let length = length.min(READ_BYTES_MAX - bytes.len() as u64);
+            file.seek(SeekFrom::Start(offset))?;
             (&file).take(length).read_to_end(&mut bytes)?;
         }
         let end = NonZero::new(file.stream_position()?);
@@ -64,7 +63,7 @@ struct Remote<'a> {
 }
 
 impl Remote<'_> {
-    fn read(&mut self, name: &str, ranges: Vec<Range<u64>>) -> Result<Vec<u8>> {
+    fn read(&mut self, name: &str, ranges: Vec<(u64, u64)>) -> Result<Vec<u8>> {
         let job = Job::Read { folder: self.folder.into(), name: name.into(), ranges };
         let (request, started) = (Request::Job(JobId(draw_random()), Some(job)), Instant::now());
         while !self.is_silent {
@@ -86,7 +85,7 @@ impl Remote<'_> {
     fn read_whole(&mut self, name: &str) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         loop {
-            let piece = self.read(name, Vec::from_iter(std::iter::once(bytes.len() as u64..u64::MAX)))?;
+            let piece = self.read(name, vec![(bytes.len() as u64, READ_BYTES_MAX)])?;
             bytes.extend(&piece);
             if (piece.len() as u64) < READ_BYTES_MAX {
                 return Ok(bytes);
@@ -112,7 +111,7 @@ impl Remote<'_> {
                 room.checked_sub(block.bytes.into()).map(|left| room = left).is_some()
             };
             let batch = Vec::from_iter(std::iter::from_fn(|| blocks.next_if(&mut fits)));
-            let ranges = batch.iter().map(|&(block, offset)| offset..offset + u64::from(block.bytes));
+            let ranges = batch.iter().map(|&(block, offset)| (offset, u64::from(block.bytes)));
             let bytes = match self.read(RECORDS, ranges.collect()) {
                 Ok(bytes) => bytes,
                 Err(error) => return Ok(Err(error)),

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -374,8 +373,8 @@ pub enum Job {
         folder: PathBuf,
         /// The file.
         name: String,
-        /// Which bytes.
-        ranges: Vec<Range<u64>>,
+        /// The offset and the length of each run of bytes.
+        ranges: Vec<(u64, u64)>,
     },
 }
 
