@@ -29,6 +29,7 @@ So a copy also lists all the old files, which nobody reads if the new result is 
 
 At first any file with one of the new checksums was the proof, unless an old file had that too. The tester broke that both ways with empty files, which small graphs give to the last parts.
 An emptied file proved nothing, and `--from /dev/null` proved too much, and 1,277 and 2,493 communities got other numbers. Contents do not say whose a file is, so the proof now lies beside it. The test is `only_a_parts_own_file_shows_that_the_replacing_has_begun`.
+That also mended a second cut in which a file was replaced by its equal, which had removed the copy that counted. See `a_copy_still_counts_after_a_second_cut_that_has_changed_no_file`.
 
 **Left.** Until the command is run again, other programs see one file of each day, as they do with logs. The manifest shows that. A `--from` that is a pipe leads to no copy.
 A restore of a checkpoint from the middle of a run is still refused until the run is discarded, which loses nothing.

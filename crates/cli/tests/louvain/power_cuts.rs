@@ -56,6 +56,14 @@ fn the_daily_command_does_not_wait_for_a_node_that_keeps_no_log() {
     assert_eq!(scene.read("out").lines().count(), 6);
 }
 
+/// With an empty folder `out`.
+fn without_logs() -> (Scene, Machines) {
+    let (cluster, machines) = Machines::found(false);
+    let scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
+    std::fs::create_dir(scene.sandbox.path("out")).unwrap();
+    (scene, machines)
+}
+
 fn triangles(count: usize) -> String {
     (0..3 * count).map(|it| format!("v{it} v{}\n", it / 3 * 3 + (it + 1) % 3)).collect()
 }
@@ -110,9 +118,7 @@ fn cut_after<const PARTS: usize>(
 
 #[test]
 fn without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from() {
-    let (cluster, mut machines) = Machines::found(false);
-    let mut scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
-    std::fs::create_dir(scene.sandbox.path("out")).unwrap();
+    let (mut scene, mut machines) = without_logs();
     // Each cut is on a day with 2,000 more triangles, which is enough for both parts to have some.
     // A part is given its own file, or the folder with both. With `out/`, part 1 is new, and has no file yet.
     let stories: [(&[&[usize]], _, _); 6] = [
@@ -147,9 +153,7 @@ fn without_a_log_a_cut_between_two_parts_leaves_one_whole_result_to_start_from()
 
 #[test]
 fn parts_that_had_the_same_file_each_read_all_of_their_own_copy() {
-    let (cluster, mut machines) = Machines::found(false);
-    let mut scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
-    std::fs::create_dir(scene.sandbox.path("out")).unwrap();
+    let (mut scene, mut machines) = without_logs();
     (0..3).for_each(|part| scene.write(&format!("out/{part}"), "v0 5\nv29 6\n"));
     scene.write("graph", &triangles(3000));
     let commands = commands::<3>("out/PART");
@@ -159,10 +163,9 @@ fn parts_that_had_the_same_file_each_read_all_of_their_own_copy() {
 
 #[test]
 fn an_old_file_is_passed_over_on_every_machine_that_has_it() {
-    let (cluster, mut machines) = Machines::found(false);
-    let mut scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
+    let (mut scene, mut machines) = without_logs();
     // Each machine has a folder with the whole result. The graph puts its two vertices in one community.
-    for machine in ["m0", "m1", "out"] {
+    for machine in ["m0", "m1"] {
         std::fs::create_dir(scene.sandbox.path(machine)).unwrap();
     }
     for part in 0..2 {
@@ -179,9 +182,7 @@ fn an_old_file_is_passed_over_on_every_machine_that_has_it() {
 
 #[test]
 fn only_a_parts_own_file_shows_that_the_replacing_has_begun() {
-    let (cluster, mut machines) = Machines::found(false);
-    let mut scene = Scene { sandbox: Sandbox::new(), cluster, gate_shim: OnceLock::new() };
-    std::fs::create_dir(scene.sandbox.path("out")).unwrap();
+    let (mut scene, mut machines) = without_logs();
     // The graph is so small that part 0 writes all of it, and the others' new files are empty.
     scene.write("graph", &triangles(10));
     scene.write("empty", "");
@@ -195,4 +196,19 @@ fn only_a_parts_own_file_shows_that_the_replacing_has_begun() {
         cut_after(&mut scene, &mut machines, &commands, replaced);
         assert_starts_from(&scene, &commands, known);
     }
+}
+
+#[test]
+fn a_copy_still_counts_after_a_second_cut_that_has_changed_no_file() {
+    let (mut scene, mut machines) = without_logs();
+    scene.write("out/0", "v0 5\n");
+    scene.write("out/1", "");
+    let commands = commands::<2>("out/PART");
+    // Of the small graph, part 1 writes an empty file again.
+    for (count, replaced) in [(2000, 0), (10, 1)] {
+        scene.write("graph", &triangles(count));
+        cut_after(&mut scene, &mut machines, &commands, &[replaced]);
+    }
+    scene.write("graph", &triangles(2000));
+    assert_starts_from(&scene, &commands, 6000);
 }
