@@ -736,7 +736,9 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 459: on more than 16 machines, a move of a hot record starved](bugs/bug-459-move-of-a-hot-record-starves.md)
 - [Bug 460: turns and drops starved other updates](bugs/bug-460-turns-and-drops-starve-others.md)
 - [Bug 461, partly open: waiting clients flooded the agents, and refusals passed for damage](bugs/bug-461-waiting-clients-flood-the-agents.md)
+- [Bug 462, partly open: waits of over 5 s beside a slow machine, whose shards were then all copied](bugs/bug-462-a-slow-machine-holds-writers-up.md)
 - [Bug 463: a crash in a turn kept the transaction waiting for 6 to 8 s](bugs/bug-463-failover-in-a-turn-is-tripled.md)
+- [Bug 465: a clock that was being corrected ended updates as `Paused`](bugs/bug-465-a-corrected-clock-counts-as-a-pause.md)
 - [Bug 466, partly open: `farline bench` ran on after its cluster had gone back](bugs/bug-466-bench-runs-on.md)
 - [Bug 467: a map counted on a log that its keeper had dropped, and two crashes stranded 15 shards](bugs/bug-467-silent-keeper-has-dropped-the-log.md)
 - [A paused keyed `delete` went on, and deleted a key that was inserted meanwhile](bugs/bug-468-paused-keyed-delete-lands-late.md)
@@ -783,6 +785,15 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 509: the daily command could not finish if one node kept no redo log](bugs/bug-509-daily-command-waits-for-a-node-without-a-log.md)
 - [Bug 510: a run that acc21263 had begun loaded respelt keys after the upgrade](bugs/bug-510-resumed-run-loads-respelt-keys.md)
 - [Bug 511: `initial=` gives a gone community's number to a new one](bugs/bug-511-initial-gives-a-gone-number-again.md)
+- [Bug 512: `--into` said that nothing was changed after it had replaced its file](bugs/bug-512-into-says-that-nothing-was-changed.md)
+- [Bug 513: `status` advised another cluster's logs in the place of a stop's checkpoint](bugs/bug-513-advice-takes-another-clusters-logs.md)
+- [Bug 514: a group's creation said that nothing had changed, after a restart in its middle](bugs/bug-514-groups-creation-meets-the-next-cluster.md)
+- [Bug 515: `restore` had status 0 though a power cut had undone it](bugs/bug-515-restore-succeeds-though-undone.md)
+- [Bug 516: a rack that came back was taken back in pieces](bugs/bug-516-a-rack-comes-back-in-pieces.md)
+- [Bug 517: a member that kept standing still was called back each second](bugs/bug-517-a-halting-member-is-called-back-each-second.md)
+- [Bug 518: new maps prolonged the stop of a command that had died](bugs/bug-518-new-maps-prolong-a-stop.md)
+- [Bug 519: gaps in the copying of checkpoints](bugs/bug-519-gaps-in-the-copying-of-checkpoints.md)
+- [Bug 520: drains at once overtake each other's checkpoints](bugs/bug-520-drains-overtake-each-others-checkpoints.md)
 
 ## Older words
 

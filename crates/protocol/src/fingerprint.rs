@@ -122,6 +122,7 @@ const FINGERPRINTS: &[&str] = &[
     "0f23301b0e8a03c4",
     "d31b08a900d620ed",
     "df2744f267024d7d",
+    "fb4c2e6c96637077",
 ];
 
 #[test]

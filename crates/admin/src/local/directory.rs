@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::restore::{read_for_recovery, swap};
+use crate::restore::bootstrap::{read_for_recovery, swap};
 use anyhow::{Context, Result, bail, ensure};
 use farline_config::{ClusterName, DRAFT_PREFIX, PLACE_FILE, record_place};
 use farline_protocol::map::Configuration;

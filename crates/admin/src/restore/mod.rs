@@ -15,7 +15,7 @@ pub(crate) mod sources;
 pub(crate) mod table;
 
 pub use bootstrap::permit_first_cluster;
-pub(crate) use bootstrap::{read_configuration, read_for_recovery, swap};
+pub(crate) use bootstrap::{read_configuration, swap};
 pub use empty::begin_empty;
 
 use crate::jobs::{self, Progress};
