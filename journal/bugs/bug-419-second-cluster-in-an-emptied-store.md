@@ -27,3 +27,4 @@ The node that is about to record a first map asks them again, and withdraws the 
 
 **What is left.** Some permits must outlast a restart of etcd, and carry no such note. After a stop with a checkpoint, the cluster serves nothing but that checkpoint.
 The etcd that `farline start` runs ends and begins with the nodes, so there a restart looks just like a restore, and only the nodes' logs can object. An etcd that does not tell when it began gets no note either.
+`checks/known/second-cluster-after-etcd-goes-back.py` shows the case of `farline start`.

@@ -16,3 +16,4 @@ Found by a tester who read the fix of bugs 481 and 486, on real processes.
 
 **Left.** A folder's blocks lie end to end, so a damaged one cannot be replaced. If every node has the shard, as among three, a forced restore therefore goes on with fewer good copies, as the manual promises of damage.
 A checkpoint that an operator begins between a drain's last look and the map that shows the drain still counts on that node. The command then takes a new one, and the libraries do not.
+`checks/known/forced-restore-counts-damaged-copies.py` shows the first of these.
