@@ -42,3 +42,6 @@ The tester's case on 24 machines ended with 48 a second, and the last worker wen
 | After an outage, a client that reached one node of 17 waited for up to 19 s. | A search tried all its bridges before it tried one again, and the budget made that round long. | A neighbour that answers again, or has just served as a bridge, has another turn in every search, before those that are doubted. `a_neighbour_that_answers_again_is_the_next_bridge_though_it_has_had_its_turn` tests that. | 1.6 to 3.1 s in eight tries |
 | Two halves of 18 nodes waited for good, though a client reached both. Its node took no calls. | At first no client beside a live node was a ferry. | It is one if it reaches every member. | 3.1 s twice, and 7.2 s beside another test. The release took 2.3 s. |
 | A worker that had run out of descriptors kept its machine's others waiting for 6 to 12 s. | It held the one seat for going round. | The others each still ask one member. | 2.5 to 2.9 s |
+
+If that node did take calls, the same split cost 3.5 to 5.5 s, where the release took 1.8 to 3.0. With the ferry back it took 2.2 and 3.8 s, on full cores.
+To make a node's own trials free again among up to 32 members gave 2.6 and 5.1 s, and after a rack 56 connections a second and 7.4 s, so that was not kept. The split may still be slower than in the release.
