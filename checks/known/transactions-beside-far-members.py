@@ -1,4 +1,4 @@
-"""Seven members of 17 are 220 ms of round trip from the rest, and stay active. Six clients fight over 12 records.
+"""Seven members of 17 are 220 ms from the rest, and stay active. Six clients fight over 12 records.
 
 Transactions of two records then wait for over 5 s. With --control, nobody is far. It needs root.
 """
