@@ -141,6 +141,9 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
 - [test-command.md](test-command.md): a test command that is quick and sure.
 - [manual.md](manual.md): why the manual is divided by reader and task, and what following it to the letter found.
+- [copying-checkpoints.md](copying-checkpoints.md): how a drain or a restore first brings a checkpoint back to three copies.
+- [faults-at-every-step.md](faults-at-every-step.md): striking each call of several steps at each of them, and what that found.
+- [one-budget-for-waiting.md](one-budget-for-waiting.md): one budget for the calls of a machine that waits.
 - [what-the-fixes-cost.md](what-the-fixes-cost.md): what the fixes since acc21263 cost in speed and in waiting.
 - [flaky-tests.md](flaky-tests.md): tests that fail now and then, and how likely a draw of seeds is to fail.
 - [testing-the-rules-of-disks.md](testing-the-rules-of-disks.md): the walks, the tests and the judge that check the rules of disks.
@@ -794,6 +797,8 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 518: new maps prolonged the stop of a command that had died](bugs/bug-518-new-maps-prolong-a-stop.md)
 - [Bug 519: gaps in the copying of checkpoints](bugs/bug-519-gaps-in-the-copying-of-checkpoints.md)
 - [Bug 520: drains at once overtake each other's checkpoints](bugs/bug-520-drains-overtake-each-others-checkpoints.md)
+- [Bug 521, open: transactions starve beside far members](bugs/bug-521-transactions-starve-beside-far-members.md)
+- [Bug 522: `discard` left the damaged copies of a run's tables](bugs/bug-522-discard-leaves-damaged-copies.md)
 
 ## Older words
 

@@ -157,7 +157,31 @@ The three clusters were held for 413 core-hours, of which about 105 went on runs
 
 ## On one machine
 
-ONE-MACHINE
+`acc21263` and `30cb0ced` took three turns on 32 cores that ran nothing else, with no violation. Five nodes had the defaults, and the larger clusters a redo log. A cell has thousands of moves a second, by turn.
+In the first turn the host kept the cores waiting for about 120 s under each build, and in the later ones for 4 to 25 s.
+
+| Nodes and work | `acc21263` | `30cb0ced` |
+| --- | --- | --- |
+| 5, `moves` | 3,152, 3,070, 3,689 | 2,733, 3,688, 3,742 |
+| 5, `bounded` | 2,322, 2,149, 2,634 | 1,756, 2,554, 2,663 |
+| 5, `contended` | 408, 399, 442 | 362, 447, 446 |
+| 9, `moves` | 2,985, 3,035, 3,085 | 2,315, 2,987, 2,930 |
+| 9, `bounded` | 1,828, 2,110, 2,178 | 1,774, 2,126, 2,038 |
+| 9, `contended` | 385, 405, 411 | 368, 456, 430 |
+| 9, `--call 4096` | 1,991, 2,290, 2,184 | 1,877, 2,172, 2,127 |
+| 17, `moves` | 1,486, 1,884, 1,910 | 1,514, 1,905, 1,987 |
+| 17, `bounded` | 1,044, 1,474, 1,587 | 1,145, 1,531, 1,568 |
+| 17, `contended` | 246, 337, 347 | 287, 361, 356 |
+| 17, `--call 4096` | 1,314, 2,015, 2,067 | 1,579, 1,981, 1,986 |
+| The share that twelve keep while one after another stands still for 300 ms | 94, 78, 78% | 73, 71, 70% |
+| Its p99, ms | 39, 40, 40 | 45, 44, 44 |
+| The share that eight keep while one runs for 10 ms in every 60 | 73, 58, 67% | 72, 71, 66% |
+
+No median is a tenth lower, but three of the worst runs are, all in the first turn.
+The last three rows had four workers and 2 million records. The shares of 59 and 43% that others had found did not repeat with that load, so their cause is unknown.
+
+**Turns cost something beside a member that stands still.** The share fell by 7 points, and the p99 rose by a tenth. A hold whose first replica is late then makes three trips, one after another. To ask for both other words at once was not tried.
+And with five of 17 members 90 ms away, a tester's contended updates made 55 to 80% of the old rate, in two runs. Such members are no longer moved from the first place of their shards, which may be why.
 
 ## What stands in the way
 

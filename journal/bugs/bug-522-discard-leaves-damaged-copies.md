@@ -1,4 +1,4 @@
-# `discard` left the damaged copies of a run's tables
+# Bug 522: `discard` left the damaged copies of a run's tables
 
 It was a known issue. After a salvage, a checkpoint and its restore, `farline discard` said that there is no such run, and left four tables whose names began with `damaged-in-salvage-job-`.
 
