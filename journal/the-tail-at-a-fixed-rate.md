@@ -177,7 +177,12 @@ In the first turn the host kept the cores waiting for about 120 s under each bui
 | Its p99, ms | 39, 40, 40 | 45, 44, 44 |
 | The share that eight keep while one runs for 10 ms in every 60 | 73, 58, 67% | 72, 71, 66% |
 
-No median is a tenth lower, but three of the worst runs are, all in the first turn.
+No median is a tenth lower, but three of the worst runs are, all in the first turn. Timed again, the two of `moves` were within 2%, and `bounded` was 11% lower.
+So `cfe6a896` took six more turns of 5 s on five nodes. Its worst runs against those of `acc21263` were 3,331 and 3,191 for `moves`, 2,182 and 2,291 for `bounded`, 389 and 399 for `contended`, and 947 and 924 lone moves a second.
+
+The 156 cells of `tools/interfaces` were level on the whole, at a ratio of 1.006. The worst runs of 18 were over a tenth slower, and those of 28 as much quicker. In six more turns of those 18, no median was over 8% slower,
+and one worst run still missed: a single `update` from Python, at 940 a second against 1,050. Six other cells had medians 11 to 19% lower, and were not timed again.
+
 The last three rows had four workers and 2 million records. The shares of 59 and 43% that others had found did not repeat with that load, so their cause is unknown.
 
 **Turns cost something beside a member that stands still.** The share fell by 7 points, and the p99 rose by a tenth. A hold whose first replica is late then makes three trips, one after another. To ask for both other words at once was not tried.
